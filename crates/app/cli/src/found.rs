@@ -23,6 +23,8 @@ pub(crate) struct Found {
     pub(crate) side: Side,
     pub(crate) involved: Involved,
     pub(crate) sifting: Sifting,
+    /// For one event.
+    pub(crate) room: u64,
 }
 
 /// An event, and if it is a reply, what is known of its request.
@@ -47,15 +49,16 @@ pub(crate) fn print_json(
     recording: &Recording,
     head: Value,
     sides: impl IntoIterator<Item = Found>,
+    style: &Style,
 ) -> anyhow::Result<()> {
     output::buffered(|out| {
         write!(out, "{}", left_open(&head))?;
         for found in sides {
             write!(out, ",\n\"{}s\":{},\"listed\":[", found.side, left_open(&found.totals()))?;
             let mut separator = "\n";
-            found.for_each(recording, |listed| {
+            found.for_each(recording, style, |listed| {
                 out.write_all(std::mem::replace(&mut separator, ",\n").as_bytes())?;
-                Ok(serde_json::to_writer(&mut *out, &listed).map_err(std::io::Error::from)?)
+                Ok(serde_json::to_writer(&mut *out, listed).map_err(std::io::Error::from)?)
             })?;
             write!(out, "\n]}}")?;
         }
@@ -65,12 +68,15 @@ pub(crate) fn print_json(
 
 pub(crate) fn tell_with_request(
     recording: &Recording,
-    entry: Entry,
+    side: Side,
+    Marked { event, offsets }: Marked,
     style: &Style,
+    room: u64,
 ) -> anyhow::Result<String> {
-    let request = requests(recording, entry.side, vec![entry.event])?[0];
-    let origin = Origin::read(&mut recording.event_bytes(Side::Inputs), request)?;
-    Ok(Listed { entry, origin }.text(style))
+    let entry = style.read((side, &mut recording.event_bytes(side)), event, offsets, room)?;
+    let request = requests(recording, side, vec![event])?[0];
+    let inputs = &mut recording.event_bytes(Side::Inputs);
+    Ok(Listed::new(entry, request, inputs, style, room)?.text(style))
 }
 
 impl Found {
@@ -126,7 +132,7 @@ impl Found {
     pub(crate) fn print_list(self, recording: &Recording, style: &Style) -> anyhow::Result<()> {
         let mut rest = self.involved.matching;
         output::buffered(|out| {
-            self.for_each(recording, |listed| {
+            self.for_each(recording, style, |listed| {
                 rest -= 1;
                 Ok(out.write_all(listed.text(style).as_bytes())?)
             })
@@ -171,17 +177,21 @@ impl Found {
     fn for_each(
         self,
         recording: &Recording,
-        mut take: impl FnMut(Listed) -> anyhow::Result<()>,
+        style: &Style,
+        mut take: impl FnMut(&Listed) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let Found { side, mut involved, sifting } = self;
+        let Found { side, mut involved, sifting, room } = self;
         let [mut reader, mut inputs] = [side, Side::Inputs].map(|side| recording.event_bytes(side));
         while !involved.listed.is_empty() {
             let events = involved.listed.iter().map(|one| one.event).collect();
             let requests = requests(recording, side, events)?;
-            for (Marked { event, offsets }, request) in involved.listed.iter().zip(requests) {
-                let (bytes, marked) = (reader.of(event)?.to_vec(), offsets.clone());
-                let entry = Entry { side, event: *event, bytes, marked };
-                take(Listed { entry, origin: Origin::read(&mut inputs, request)? })?;
+            for (Marked { event, offsets }, request) in involved.listed.iter_mut().zip(requests) {
+                // There may be millions of offsets, so they are only lent.
+                let entry =
+                    style.read((side, &mut reader), *event, std::mem::take(offsets), room)?;
+                let listed = Listed::new(entry, request, &mut inputs, style, room)?;
+                take(&listed)?;
+                *offsets = listed.entry.marked;
             }
             involved.list_more(recording, side, &sifting)?;
         }
@@ -190,6 +200,19 @@ impl Found {
 }
 
 impl Listed {
+    /// `room` is for the event and its request together.
+    fn new(
+        entry: Entry,
+        request: Request,
+        inputs: &mut EventBytes,
+        style: &Style,
+        room: u64,
+    ) -> anyhow::Result<Listed> {
+        let room = room.saturating_sub(2 * entry.bytes.len() as u64);
+        let read = |input| style.read((Side::Inputs, inputs), input, Vec::new(), room);
+        Ok(Listed { entry, origin: Origin::read(request, read)? })
+    }
+
     fn text(&self, style: &Style) -> String {
         const CUT_SHORT: &str = "the search for its request was cut short";
         let origin = match &self.origin {
@@ -211,11 +234,10 @@ impl Listed {
 }
 
 impl Origin {
-    fn read(inputs: &mut EventBytes, request: Request) -> anyhow::Result<Option<Origin>> {
-        let mut read = |event: Event| {
-            let bytes = inputs.of(&event)?.to_vec();
-            anyhow::Ok(Entry { side: Side::Inputs, event, bytes, marked: Vec::new() })
-        };
+    fn read(
+        request: Request,
+        read: impl FnOnce(Event) -> anyhow::Result<Entry>,
+    ) -> anyhow::Result<Option<Origin>> {
         Ok(Some(match request {
             Request::Absent => return Ok(None),
             Request::One(input) => Origin::Request(read(input)?),

@@ -2,18 +2,20 @@
 
 use anyhow::anyhow;
 use contrail_api::{Grouping, Order};
+use contrail_machine::Event;
 use contrail_query::{Observed, Policy, Query, Range, Row, Selector, Term};
 use contrail_recording::{Recording, Side};
-use contrail_views::{Ends, Sifting};
+use contrail_views::{Ends, Marked, Sifting};
 use serde_json::{Value, json};
 
 use crate::{
     advice,
     exit::bad_input,
     found::{self, Found, tell_with_request},
-    listing::{Entry, Filter, Style, noun},
+    listing::{Filter, Style, check_room, noun},
     local::{self, Local},
     output,
+    run_scanner::RunScanner,
     spool::Spool,
     target::Target,
     values,
@@ -77,10 +79,10 @@ pub(crate) async fn of_events(
     let [inputs, outputs] = options.answer(target, recording, &query, side).await?;
     if options.style.json {
         let head = json!({ "policy": options.policy });
-        return found::print_json(recording, head, [inputs, outputs]);
+        return found::print_json(recording, head, [inputs, outputs], &options.style);
     }
 
-    let (rec, number) = (target.as_typed(), first_asked.event.number);
+    let (rec, number) = (target.as_typed(), first_asked.number);
     let (asked, found, next) = match side {
         Side::Inputs => (
             inputs,
@@ -97,7 +99,10 @@ pub(crate) async fn of_events(
         ),
     };
     match asked.is_empty() {
-        true => output::text(&tell_with_request(recording, first_asked, &options.style)?)?,
+        true => {
+            let first = Marked { event: first_asked, offsets: Vec::new() };
+            output::text(&tell_with_request(recording, side, first, &options.style, asked.room)?)?;
+        }
         false => asked.print_list(recording, &options.style)?,
     }
     output::line("")?;
@@ -114,7 +119,8 @@ pub(crate) async fn of_state(
     let query = Query { sources, observed, policy, ..Query::default() };
     let [inputs, _] = options.answer(target, recording, &query, Side::Outputs).await?;
     if options.style.json {
-        return found::print_json(recording, json!({ "policy": policy, key: subject }), [inputs]);
+        let head = json!({ "policy": policy, key: subject });
+        return found::print_json(recording, head, [inputs], &options.style);
     }
     output::line(heading)?;
     inputs.print_text(recording, &query, &next, &options.style).await
@@ -130,7 +136,7 @@ pub(crate) fn first_selected(
     recording: &Recording,
     side: Side,
     term: Term,
-) -> anyhow::Result<Entry> {
+) -> anyhow::Result<Event> {
     let Some(event) = recording.events(side, &Selector { terms: vec![term] }).next() else {
         let (facts, noun, number) = (recording.facts(), noun(side), term.events.first);
         let count = if side == Side::Inputs { facts.inputs } else { facts.outputs };
@@ -139,9 +145,7 @@ pub(crate) fn first_selected(
             false => anyhow!("there is no {noun} {number}: the run has {}", counted(count, noun)),
         }));
     };
-    let event = event?;
-    let bytes = recording.event_bytes(side).of(&event)?.to_vec();
-    Ok(Entry { side, event, bytes, marked: Vec::new() })
+    Ok(event?)
 }
 
 impl Options {
@@ -151,14 +155,15 @@ impl Options {
         recording: &Recording,
         side: Side,
         numbers: Range,
-    ) -> anyhow::Result<(Selector, Entry)> {
+    ) -> anyhow::Result<(Selector, Event)> {
         let term =
             Term { events: numbers, bytes: self.bytes.unwrap_or(Range::ALL), ..Term::EVERYTHING };
         let first_asked = first_selected(recording, side, term)?;
         let Some(text) = &self.text else {
             return Ok((Selector { terms: vec![term] }, first_asked));
         };
-        let terms = terms_of_text(recording, side, term, text)?;
+        let room = self.local.resources.room_for_an_event();
+        let terms = terms_of_text(recording, side, term, text, room)?;
         let missing = || match numbers.first == numbers.last {
             true => anyhow!("{side} {} does not contain {text:?}", numbers.first),
             false => anyhow!("none of those {side}s contains {text:?}"),
@@ -171,8 +176,8 @@ impl Options {
     async fn gather(&mut self, target: &Target, query: &Query) -> anyhow::Result<Ends> {
         let allowance = self.local.resources.set_aside();
         let (mut ends, mut spools) = (Ends::default(), [Spool::default(), Spool::default()]);
-        let mut take = |rows: &[Row]| {
-            rows.iter().for_each(|row| ends.add(row));
+        let mut take = |side, run| {
+            ends.add_run(side, run);
             if ends.memory_bytes() > allowance.beside_the_engine {
                 let (sources, sinks) = std::mem::take(&mut ends).into_runs();
                 for (spool, runs) in spools.iter_mut().zip([sources, sinks]) {
@@ -181,7 +186,18 @@ impl Options {
             }
             Ok(())
         };
-        target.answer(query, &self.local, &mut take).await?;
+        if self.local.sequential {
+            let mut take_row = |row: &Row| {
+                take(Side::Outputs, Range::only(row.sink))?;
+                row.sources.iter().try_for_each(|&run| take(Side::Inputs, run))
+            };
+            let take_rows = &mut |rows: &[Row]| rows.iter().try_for_each(&mut take_row);
+            target.answer(query, &self.local, take_rows).await?;
+        } else {
+            let mut scanner = RunScanner::default();
+            let scan = &mut |text: &[u8]| scanner.feed(text, &mut take);
+            target.answer_as_text(query, &self.local, 0, scan).await?;
+        }
         for (side, spool) in [Side::Inputs, Side::Outputs].into_iter().zip(spools) {
             for run in spool.read()? {
                 let [first, last] = run?;
@@ -200,8 +216,13 @@ impl Options {
         query: &Query,
         asked: Side,
     ) -> anyhow::Result<[Found; 2]> {
+        let room = self.local.resources.room_for_an_event();
         let ends = self.gather(target, query).await?;
-        let plain = Sifting { limit: self.style.limit(), ..Sifting::default() };
+        let plain = Sifting {
+            limit: self.style.limit(),
+            event_bytes_max: Some(room),
+            ..Sifting::default()
+        };
         let sifted = Sifting {
             contains: self.contains.clone().unwrap_or_default().into(),
             order: self.sort.unwrap_or_default(),
@@ -211,10 +232,13 @@ impl Options {
         let siftings = [Side::Inputs, Side::Outputs]
             .map(|side| Some(if side == asked { &plain } else { &sifted }));
         let [inputs, outputs] = ends.finish(recording, query, siftings)?;
+        if inputs.cut_short || outputs.cut_short {
+            return Err(local::over_budget("an event is too long to search in this much memory"));
+        }
         let [for_inputs, for_outputs] = siftings.map(|one| one.cloned().unwrap_or_default());
         Ok([
-            Found { side: Side::Inputs, involved: inputs, sifting: for_inputs },
-            Found { side: Side::Outputs, involved: outputs, sifting: for_outputs },
+            Found { side: Side::Inputs, involved: inputs, sifting: for_inputs, room },
+            Found { side: Side::Outputs, involved: outputs, sifting: for_outputs, room },
         ])
     }
 }
@@ -225,10 +249,12 @@ fn terms_of_text(
     side: Side,
     among: Term,
     text: &str,
+    room: u64,
 ) -> anyhow::Result<Vec<Term>> {
     let (mut terms, mut reader) = (Vec::<Term>::new(), recording.event_bytes(side));
     for event in recording.search(side, &Selector { terms: vec![among] }, text.as_bytes()) {
         let event = event?;
+        check_room(side, &event, event.len.into(), room)?;
         let first = memchr::memmem::find(reader.of(&event)?, text.as_bytes());
         let first = first.expect("the search found it there") as u64;
         let (number, bytes) =

@@ -4,13 +4,18 @@ use anyhow::anyhow;
 use contrail_api::{Big, EventSide, Excerpt};
 use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
 use contrail_query::{Range, Term};
-use contrail_recording::Side;
-use serde::Serialize;
+use contrail_recording::{EventBytes, Side};
+use serde::{Serialize, ser::SerializeMap};
 
-use crate::{exit::bad_input, values, words};
+use crate::{exit::bad_input, local, values, words};
 
 /// How much of one event a person sees without `--all`.
 const LINES_MAX: usize = 6;
+/// The most that showing an event takes, for each of its bytes. It is held twice, and then as hex or
+/// as UTF-8 with a mark for each bad byte.
+const BYTES_HELD_PER_BYTE: u64 = 6;
+/// The same if it is shown whole as text, where each byte may have a line and a caret of its own.
+const BYTES_HELD_PER_BYTE_OF_WHOLE_TEXT: u64 = 32;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Filter {
@@ -60,6 +65,24 @@ impl Filter {
 }
 
 impl Style {
+    /// Reads an event that is to be shown, unless that would take more than `room` bytes.
+    pub(crate) fn read(
+        &self,
+        (side, reader): (Side, &mut EventBytes),
+        event: Event,
+        marked: Vec<Range>,
+        room: u64,
+    ) -> anyhow::Result<Entry> {
+        let per_byte = match self.all && !self.json {
+            true => BYTES_HELD_PER_BYTE_OF_WHOLE_TEXT,
+            false => BYTES_HELD_PER_BYTE,
+        };
+        // The answer holds each marked run too.
+        let needed = u64::from(event.len) * per_byte + 2 * size_of_val(&marked[..]) as u64;
+        check_room(side, &event, needed, room)?;
+        Ok(Entry { side, event, bytes: reader.of(&event)?.to_vec(), marked })
+    }
+
     pub(crate) fn limit(&self) -> usize {
         if self.all { usize::MAX } else { self.limit }
     }
@@ -113,23 +136,36 @@ impl From<&Excerpt> for Entry {
     }
 }
 
+/// Ranges as a query writes them.
+pub(crate) struct Pairs<'a>(pub(crate) &'a [Range]);
+
+impl Serialize for Pairs<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|range| [range.first, range.last]))
+    }
+}
+
 impl Serialize for Entry {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Entry { side, event, bytes, marked } = self;
-        let json = serde_json::json!({
-            "side": noun(*side),
-            "number": event.number,
-            "time": Big(event.time.0),
-            "channel": event.channel,
-            "instruction": event.instruction,
-            "position": event.position,
-            "length": event.len,
-            "hex": hex::encode(bytes),
-            "text": String::from_utf8_lossy(bytes),
-            "marked": pairs(marked),
-        });
-        json.serialize(serializer)
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("channel", &event.channel)?;
+        map.serialize_entry("hex", &hex::encode(bytes))?;
+        map.serialize_entry("instruction", &event.instruction)?;
+        map.serialize_entry("length", &event.len)?;
+        map.serialize_entry("marked", &Pairs(marked))?;
+        map.serialize_entry("number", &event.number)?;
+        map.serialize_entry("position", &event.position)?;
+        map.serialize_entry("side", noun(*side))?;
+        map.serialize_entry("text", &String::from_utf8_lossy(bytes))?;
+        map.serialize_entry("time", &Big(event.time.0))?;
+        map.end()
     }
+}
+
+pub(crate) fn check_room(side: Side, event: &Event, needed: u64, room: u64) -> anyhow::Result<()> {
+    let problem = || format!("{side} {} is too long to read in this much memory", event.number);
+    if needed <= room { Ok(()) } else { Err(local::over_budget(problem())) }
 }
 
 pub(crate) fn noun(side: Side) -> &'static str {
@@ -137,9 +173,4 @@ pub(crate) fn noun(side: Side) -> &'static str {
         Side::Inputs => "input",
         Side::Outputs => "output",
     }
-}
-
-/// Ranges as a query writes them.
-pub(crate) fn pairs(ranges: &[Range]) -> Vec<[u64; 2]> {
-    ranges.iter().map(|range| [range.first, range.last]).collect()
 }

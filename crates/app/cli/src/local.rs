@@ -106,6 +106,11 @@ impl Resources {
         self.jobs.count()
     }
 
+    /// What a command may hold of one event, once the engine has ended.
+    pub(crate) fn room_for_an_event(&self) -> u64 {
+        self.memory_bytes() / 2
+    }
+
     /// Takes a part of the memory away from the engine.
     pub(crate) fn set_aside(&mut self) -> Allowance {
         let all = self.memory_bytes();
@@ -243,7 +248,7 @@ pub(crate) fn check_memory(bytes: u64, allowed: u64) -> anyhow::Result<()> {
     }
 }
 
-fn over_budget(problem: impl Display) -> anyhow::Error {
+pub(crate) fn over_budget(problem: impl Display) -> anyhow::Error {
     anyhow!("{problem}; allow more with --memory, or ask a narrower question")
 }
 

@@ -23,6 +23,7 @@ mod printer;
 mod progress;
 mod recording_folder;
 mod remote;
+mod run_scanner;
 mod sandbox;
 mod spool;
 mod story;

@@ -24,7 +24,10 @@ pub(crate) struct Text(BufWriter<Stream>);
 impl Write for Text {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let text = str::from_utf8(bytes).map_err(io::Error::other)?;
-        self.0.write_all(escaped(text).as_bytes()).map(|()| bytes.len())
+        for part in text.split_inclusive(steers) {
+            self.0.write_all(escaped(part).as_bytes())?;
+        }
+        Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

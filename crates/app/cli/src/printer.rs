@@ -122,7 +122,7 @@ impl Printer {
                 for (index, row) in (earlier..).zip(rows) {
                     let before = if index == 0 { JSON_OPENING } else { ",\n" };
                     write!(text, "{before}{{\"sink\":{},\"sources\":", row.sink)?;
-                    serde_json::to_writer(&mut text, &listing::pairs(&row.sources))?;
+                    serde_json::to_writer(&mut text, &listing::Pairs(&row.sources))?;
                     text.push(b'}');
                 }
                 Ok(destination.write_all(&text)?)

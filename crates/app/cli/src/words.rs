@@ -51,21 +51,21 @@ pub(crate) fn runs(runs: &[Range]) -> String {
 /// A guest's bytes never reach the terminal unescaped. If there are more than `lines_max` lines,
 /// those without marks are the first to be left out.
 pub(crate) fn excerpt(bytes: &[u8], marked: &[Range], lines_max: usize) -> String {
-    let mut lines = lines(bytes, marked);
-    let count = lines.len();
-    if count > lines_max && lines.iter().any(|line| line.carets.contains('^')) {
-        lines.retain(|line| line.carets.contains('^'));
-    }
-    lines.truncate(lines_max);
+    let is_marked = |line: &Line| line.carets.contains('^');
+    let (count, has_marks) = lines(bytes, marked)
+        .fold((0, false), |(count, has_marks), line| (count + 1, has_marks || is_marked(&line)));
+    let wants_all = count <= lines_max || !has_marks;
+    let wanted = lines(bytes, marked).filter(|line| wants_all || is_marked(line));
 
-    let mut excerpt = String::new();
-    for Line { text, carets } in &lines {
+    let (mut excerpt, mut left_out) = (String::new(), count);
+    for Line { text, carets } in wanted.take(lines_max) {
         for part in [text.as_str(), carets.trim_end()].into_iter().filter(|part| !part.is_empty()) {
             writeln!(excerpt, "    {part}").expect("a string takes any text");
         }
+        left_out -= 1;
     }
-    if lines.len() < count {
-        excerpt += &format!("    ({} not shown)\n", counted((count - lines.len()) as u64, "line"));
+    if left_out > 0 {
+        excerpt += &format!("    ({} not shown)\n", counted(left_out as u64, "line"));
     }
     excerpt
 }
@@ -76,24 +76,25 @@ struct Line {
     carets: String,
 }
 
-fn lines(bytes: &[u8], marked: &[Range]) -> Vec<Line> {
-    let (mut lines, mut line) = (Vec::new(), Line::default());
-    let mut marked = marked.iter().peekable();
-    for (offset, &byte) in (0..).zip(bytes) {
-        while marked.next_if(|run| run.last < offset).is_some() {}
-        let is_marked = marked.peek().is_some_and(|run| run.contains(offset));
-        let escaped = match byte {
-            b'"' | b'\'' => char::from(byte).to_string(),
-            _ => byte.escape_ascii().to_string(),
-        };
-        line.text += &escaped;
-        line.carets += &if is_marked { "^" } else { " " }.repeat(escaped.len());
-        if byte == b'\n' || line.text.len() >= LINE_COLUMNS_MAX {
-            lines.push(std::mem::take(&mut line));
+fn lines(bytes: &[u8], marked: &[Range]) -> impl Iterator<Item = Line> {
+    let (mut bytes, mut marked) = ((0..).zip(bytes), marked.iter().peekable());
+    std::iter::from_fn(move || {
+        let mut line = Line::default();
+        for (offset, &byte) in &mut bytes {
+            while marked.next_if(|run| run.last < offset).is_some() {}
+            let is_marked = marked.peek().is_some_and(|run| run.contains(offset));
+            match byte {
+                b'"' | b'\'' => line.text.push(byte.into()),
+                _ => line.text.extend(byte.escape_ascii().map(char::from)),
+            }
+            let columns = line.text.len() - line.carets.len();
+            line.carets.extend(std::iter::repeat_n(if is_marked { '^' } else { ' ' }, columns));
+            if byte == b'\n' || line.text.len() >= LINE_COLUMNS_MAX {
+                break;
+            }
         }
-    }
-    lines.extend((!line.text.is_empty()).then_some(line));
-    lines
+        (!line.text.is_empty()).then_some(line)
+    })
 }
 
 #[cfg(test)]

@@ -39,6 +39,8 @@ pub struct Sifting {
     pub limit: usize,
     /// Events that have not been looked at by then are left out.
     pub deadline: Option<Instant>,
+    /// So are all from the first that is longer than this, if they are searched or grouped by word.
+    pub event_bytes_max: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -113,7 +115,7 @@ impl Ends {
         self.sinks.add(&[Range::only(row.sink)]);
     }
 
-    /// Takes back a run that [`Ends::into_runs`] gave for `side`.
+    /// Takes a run of sources or of sinks, in any order.
     pub fn add_run(&mut self, side: Side, run: Range) {
         match side {
             Side::Inputs => self.sources.add(&[run]),
@@ -219,11 +221,15 @@ impl Involved {
         let needs_bytes = !sifting.contains.is_empty() || sifting.grouping == Some(Grouping::Word);
         let finder = memchr::memmem::Finder::new(&sifting.contains);
         for event in recording.events_among(side, grain, &runs) {
-            if sifting.deadline.is_some_and(|deadline| Instant::now() > deadline) {
+            let event = event?;
+            let is_too_long = sifting.event_bytes_max.is_some_and(|max| u64::from(event.len) > max);
+            if (needs_bytes && is_too_long)
+                || sifting.deadline.is_some_and(|deadline| Instant::now() > deadline)
+            {
                 involved.cut_short = true;
                 break;
             }
-            let marked = Marked::among(event?, grain, &runs);
+            let marked = Marked::among(event, grain, &runs);
             let Event { channel, time, .. } = marked.event;
             channels.insert(channel);
             involved.events += 1;
@@ -394,6 +400,10 @@ mod tests {
         let search = Sifting { contains: b"PUT".into(), order: Order::Latest, ..plain.clone() };
         let found = sift(&most, search);
         assert_eq!((found.events, found.matching, numbers(&found)), (100, 34, vec![99, 96, 93]));
+
+        let cramped =
+            Sifting { contains: b"PUT".into(), event_bytes_max: Some(1), ..plain.clone() };
+        assert!(sift(&most, cramped).cut_short);
 
         let groups = sift(&most, Sifting { grouping: Some(Grouping::Word), ..plain }).groups;
         let groups = groups.iter().map(|group| (&group.name[..], group.events.0, group.first.0));

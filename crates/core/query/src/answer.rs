@@ -71,7 +71,7 @@ impl FromStr for Row {
 
     fn from_str(line: &str) -> Result<Row, RowError> {
         let (sink, set) = line.split_once('\t').ok_or(RowError("it has no tab"))?;
-        let sources = set.split(',').map(run).collect::<Result<Vec<_>, _>>()?;
+        let sources = set.split(',').map(parse_run).collect::<Result<Vec<_>, _>>()?;
         if !sources.is_sorted_by(|left, right| left.last.saturating_add(1) < right.first) {
             return Err(RowError("its runs touch or are out of order"));
         }
@@ -86,7 +86,8 @@ pub fn canonical_text(rows: &[Row]) -> String {
     String::from_utf8(lines.text).expect("canonical text is ASCII")
 }
 
-fn run(text: &str) -> Result<Range, RowError> {
+/// One run of a row's set, such as `7` or `17-20`.
+pub fn parse_run(text: &str) -> Result<Range, RowError> {
     let Some((first, last)) = text.split_once('-') else { return number(text).map(Range::only) };
     let (first, last) = (number(first)?, number(last)?);
     (first < last).then_some(Range { first, last }).ok_or(RowError("a run does not ascend"))

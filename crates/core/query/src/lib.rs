@@ -10,7 +10,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use answer::{Lines, Row, RowError, canonical_text, write_runs};
+pub use answer::{Lines, Row, RowError, canonical_text, parse_run, write_runs};
 pub use json::QueryError;
 pub use observed::{Observed, TooManySinks};
 pub use run_set::RunSet;

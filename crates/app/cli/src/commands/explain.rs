@@ -7,6 +7,7 @@ use contrail_explain::{Activity, Error, Explainer};
 use contrail_machine::Position;
 use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
 use contrail_recording::{Recording, Side};
+use contrail_views::Marked;
 use serde_json::Value;
 
 use crate::{
@@ -14,7 +15,7 @@ use crate::{
     exit::bad_input,
     found::tell_with_request,
     influence::first_selected,
-    listing::{Entry, Style},
+    listing::Style,
     local::{self, Resources},
     output, progress, remote, story,
     target::Target,
@@ -104,8 +105,9 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             format!("`contrail why {rec} --output {number}` shows the decisions that led to it.");
         format!("No flow under policy {policy}.\n{}", advice::after_nothing(policy, &next))
     };
-    let [input, output] =
-        [input, output].map(|end| tell_with_request(&recording, end, &Style::default()));
+    let (style, room) = (Style::default(), resources.room_for_an_event());
+    let [input, output] = [(Side::Inputs, input), (Side::Outputs, output)]
+        .map(|(side, end)| tell_with_request(&recording, side, end, &style, room));
     output::line(format!("{}{}\n{verdict}", input?, output?))
 }
 
@@ -115,7 +117,7 @@ fn named(
     side: Side,
     term: Option<Term>,
     position: Option<u64>,
-) -> anyhow::Result<Entry> {
+) -> anyhow::Result<Marked> {
     let term = match (term, position.unwrap_or_default()) {
         (Some(term), _) => term,
         (None, position) => {
@@ -129,8 +131,8 @@ fn named(
             Term { events, bytes, ..Term::EVERYTHING }
         }
     };
-    let marked = Vec::from_iter(Some(term.bytes).filter(|&bytes| bytes != Range::ALL));
-    Ok(Entry { marked, ..first_selected(recording, side, term)? })
+    let offsets = Vec::from_iter(Some(term.bytes).filter(|&bytes| bytes != Range::ALL));
+    Ok(Marked { event: first_selected(recording, side, term)?, offsets })
 }
 
 impl Venue {
@@ -138,23 +140,23 @@ impl Venue {
     async fn choose(
         &self,
         recording: &Recording,
-        mut ends: [&mut Entry; 2],
+        mut ends: [&mut Marked; 2],
         policy: Policy,
     ) -> anyhow::Result<Option<ExplanationRequest>> {
-        if ends.iter().any(|end| end.marked.is_empty()) {
-            let [sources, sinks] = ends.each_ref().map(|Entry { event, marked, .. }| {
-                let bytes = marked.first().copied().unwrap_or(Range::ALL);
+        if ends.iter().any(|end| end.offsets.is_empty()) {
+            let [sources, sinks] = ends.each_ref().map(|Marked { event, offsets }| {
+                let bytes = offsets.first().copied().unwrap_or(Range::ALL);
                 let term = Term { events: Range::only(event.number.0), bytes, ..Term::EVERYTHING };
                 Selector { terms: vec![term] }
             });
             let query = Query { sources, sinks, policy, grain: Grain::Byte, ..Query::default() };
             let Some(row) = self.first_row(recording, &query).await? else { return Ok(None) };
             for (end, position) in ends.iter_mut().zip([row.sources[0].first, row.sink]) {
-                end.marked = vec![Range::only(position - end.event.position.0)];
+                end.offsets = vec![Range::only(position - end.event.position.0)];
             }
         }
         let [input_position, output_position] =
-            ends.map(|end| Big(end.event.position.0 + end.marked[0].first));
+            ends.map(|end| Big(end.event.position.0 + end.offsets[0].first));
         Ok(Some(ExplanationRequest { input_position, output_position, policy }))
     }
 

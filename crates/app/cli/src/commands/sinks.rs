@@ -53,10 +53,11 @@ async fn comparisons(
 ) -> anyhow::Result<()> {
     let (sources, input) = options.asked(recording, Side::Inputs, numbers)?;
     let Options { policy, filter, style, local, .. } = options;
+    let room = local.resources.room_for_an_event();
     let times = filter.term()?.time;
     let moment = |time| contrail_views::moment_of(recording, Time(time));
     let from = times.first.checked_sub(1).map(moment).transpose()?.unwrap_or_default();
-    let first = from.max(input.event.instruction);
+    let first = from.max(input.instruction);
     let wanted_end = moment(times.last)?.max(first);
     let last = wanted_end.0.min(first.0.saturating_add(most_instructions - 1));
 
@@ -72,6 +73,8 @@ async fn comparisons(
         return output::json(&decisions);
     }
 
+    let inputs = &mut recording.event_bytes(Side::Inputs);
+    let input = style.read((Side::Inputs, inputs), input, Vec::new(), room)?;
     let moments = [decisions.first_instruction, decisions.last_instruction]
         .map(|moment| InstructionCount(moment.0));
     let [from, to] = recording.times_at(&moments)?[..] else { unreachable!("one for each moment") };

@@ -97,7 +97,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn event(recording: &Recording, side: Side, number: u64) -> anyhow::Result<Event> {
     let term = Term { events: Range::only(number), ..Term::EVERYTHING };
-    Ok(first_selected(recording, side, term)?.event)
+    first_selected(recording, side, term)
 }
 
 /// Where a range that ends at instruction `last` must start, to cover the request. It tells the

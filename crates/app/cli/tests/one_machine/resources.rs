@@ -187,3 +187,50 @@ fn a_huge_event_borrows_the_memory_of_other_cores_or_is_refused() {
     let cramped = format!("{query} 256MiB --epoch-instructions 1000000");
     folder.fails(&cramped, 1, &["its replay needs over", "--memory"]);
 }
+
+/// The peak in MiB, and whether the command succeeded. A refusal must name the remedy.
+fn peak_of(folder: &Folder, arguments: &str) -> (u64, bool) {
+    let output = folder.run(&weighed(arguments));
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() || complaint.contains("--memory"), "{arguments}: {complaint}");
+    (String::from_utf8(output.stdout).unwrap().parse().unwrap(), output.status.success())
+}
+
+#[test]
+fn memory_bounds_a_question_about_a_huge_event() {
+    let source = "#include <contrail.h>
+        static char in[1], zeros[100 << 20];
+        int main(void) { contrail_recv(in, 1); contrail_send(zeros, sizeof zeros, 7); }";
+    let folder = crate::questions::built(source, &[(1, 7, "a")]);
+    folder.ok(&format!("{} rec", crate::questions::RECORD));
+    // The last selects no input, so it gets as far as showing the output.
+    for question in [
+        "sources rec --output 0 --bytes 0",
+        "explain rec --input 0 --output 0:0",
+        "sources rec --output 0 --channel 9",
+    ] {
+        let (peak, _) = peak_of(&folder, &format!("{question} --jobs 1 --memory 128MiB"));
+        assert!(peak <= 128, "{question}: {peak} MiB");
+    }
+}
+
+#[test]
+fn memory_bounds_an_answer_whose_one_set_has_a_million_runs() {
+    let source = "#include <contrail.h>
+        static unsigned char in[2 << 20];
+        int main(void) {
+            unsigned sum = 0;
+            contrail_recv(in, sizeof in);
+            for (unsigned at = 0; at < sizeof in; at += 2) sum += in[at];
+            contrail_send(&sum, sizeof sum, 8);
+        }";
+    let folder = crate::questions::built(source, &[(1, 7, &"a".repeat(2 << 20))]);
+    let record = crate::questions::RECORD;
+    folder.ok(&format!("{record} rec --checkpoint-every 1e6 && contrail link rec --jobs 1"));
+    for form in ["", "--json"] {
+        let question =
+            format!("sources rec --output 0 --policy data --jobs 1 --memory 128MiB {form}");
+        let (peak, is_answered) = peak_of(&folder, &question);
+        assert!(is_answered && peak <= 128, "{question}: {peak} MiB");
+    }
+}

@@ -24,6 +24,8 @@ use crate::service::unreadable;
 
 /// For events, groups, suspects and lines.
 const LISTED_MAX: usize = 50;
+/// An event is searched whole, beside the runs that the view holds.
+const SIFTED_EVENT_BYTES_MAX: u64 = contrail_views::VIEW_BYTES_MAX / 4;
 const SIFTING_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub(super) fn routes() -> SharedRoutes {
@@ -133,7 +135,14 @@ async fn answer_events(
         let stop = reading.feed(&mut ends)?;
         let (order, deadline) =
             (order.unwrap_or_default(), Some(Instant::now() + SIFTING_TIME_MAX));
-        let sifting = Sifting { contains, order, grouping, limit: LISTED_MAX, deadline };
+        let sifting = Sifting {
+            contains,
+            order,
+            grouping,
+            limit: LISTED_MAX,
+            deadline,
+            event_bytes_max: Some(SIFTED_EVENT_BYTES_MAX),
+        };
         let Reading { recording, query, .. } = &reading;
         let view = |backward| ends.into_view(recording, query, (side, &sifting), stop, backward);
         backward.and_then(view).map_err(unreadable)
