@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, lazy};
 use moka::future::Cache;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::state::{Folder, Seen, Stage};
 use crate::uploading::Contents;
@@ -20,9 +20,14 @@ use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
 const CONFIRMED_FOR: Duration = Duration::from_secs(5);
 const CONFIRMED_MAX: u64 = 16_384;
 
-/// This node's latest look at each claim on behalf of a reader, which may still be under way.
+/// This node's latest looks at the store on behalf of readers.
 #[derive(Clone, Debug)]
-pub(crate) struct Confirmed(Cache<UploadId, Shared<BoxFuture<'static, Confirmation>>>);
+pub(crate) struct Confirmed {
+    /// With the time at which each began. It may still be under way.
+    claims: Cache<UploadId, (Instant, Shared<BoxFuture<'static, Confirmation>>)>,
+    /// Whether any claim differed from the store.
+    list: Cache<(), bool>,
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Confirmation {
@@ -33,27 +38,65 @@ enum Confirmation {
 
 impl Confirmed {
     pub(crate) fn new() -> Confirmed {
-        Confirmed(Cache::builder().max_capacity(CONFIRMED_MAX).time_to_live(CONFIRMED_FOR).build())
+        Confirmed {
+            claims: Cache::builder()
+                .max_capacity(CONFIRMED_MAX)
+                .time_to_live(CONFIRMED_FOR)
+                .build(),
+            list: Cache::builder().time_to_live(CONFIRMED_FOR).build(),
+        }
     }
 }
 
 impl Catalog {
     /// Whether the store has shown that a claim was changed or deleted since `entry`. Then etcd knows
-    /// that too by now. It is an error if the store does not answer within `patience`.
+    /// that too by now. It is an error once the store has not answered for `patience`.
     pub async fn is_outdated(&self, entry: &Entry, patience: Duration) -> Result<bool, Error> {
         let begin = lazy(|_| {
             let look = tokio::spawn(self.clone().confirm(entry.folder));
-            look.map(|outcome| outcome.unwrap_or(Confirmation::Failed)).boxed().shared()
+            let look = look.map(|outcome| outcome.unwrap_or(Confirmation::Failed));
+            (Instant::now(), look.boxed().shared())
         });
-        match timeout(patience, self.confirmed.0.get_with(entry.folder, begin).await).await {
+        let (began, look) = self.confirmed.claims.get_with(entry.folder, begin).await;
+        match timeout_at(began + patience, look).await {
             Ok(Confirmation::Version(newest)) => Ok(newest > entry.label.version),
             Ok(Confirmation::Gone) => Ok(true),
             Ok(Confirmation::Failed) => {
-                self.confirmed.0.invalidate(&entry.folder).await;
+                self.confirmed.claims.invalidate(&entry.folder).await;
                 Err(Error::Unconfirmed)
             }
             Err(_) => Err(Error::Unconfirmed),
         }
+    }
+
+    /// The same for all claims at once, by one listing of the store.
+    pub async fn is_list_outdated(&self, patience: Duration) -> Result<bool, Error> {
+        let catalog = self.clone();
+        // It goes on if it takes longer, so that a repeat finds it done.
+        let look = tokio::spawn(async move {
+            catalog.confirmed.list.try_get_with((), catalog.reconcile_labels()).await
+        });
+        match timeout(patience, look).await {
+            Ok(Ok(Ok(is_outdated))) => Ok(is_outdated),
+            _ => Err(Error::Unconfirmed),
+        }
+    }
+
+    /// Says whether any claim's label differed from the store's.
+    async fn reconcile_labels(&self) -> Result<bool, Error> {
+        let (versions, mut has_differed) = (self.stored_label_versions().await?, false);
+        for (name, folder) in self.folders().await? {
+            let stored_version = *versions.get(&name).unwrap_or(&0);
+            if folder.value.stage == Stage::Saved && folder.value.label.version != stored_version {
+                has_differed = true;
+                // A claim that is damaged, or keeps changing, must not fail everybody's lists.
+                if let Err(error @ (Error::Store(_) | Error::Etcd(_))) = self.reconcile(name).await
+                {
+                    return Err(error);
+                }
+            }
+        }
+        Ok(has_differed)
     }
 
     async fn confirm(self, name: UploadId) -> Confirmation {

@@ -21,10 +21,10 @@ const READERS_MAX: usize = 64;
 const READER_BYTES_MAX: usize = 200;
 /// How long a node trusts that a token may read a recording, and so how long a change can take.
 const TRUST_FOR: Duration = Duration::from_secs(2);
-/// How long a reader's new request waits for the store to confirm a claim's readers. It outlasts the
+/// How long a named reader's new request waits for the store to confirm a claim's readers. It outlasts the
 /// loss of a gateway.
 pub(crate) const FIRST_CHECK_PATIENCE: Duration = Duration::from_secs(10);
-/// The same for a request that is open. Waiting longer would delay the next look at etcd.
+/// The same for a default reader, and for an open request, whose next look at etcd must not be late.
 pub(crate) const RECHECK_PATIENCE: Duration = Duration::from_millis(500);
 const REMEMBERED_MAX: u64 = 16_384;
 /// The claims are read again whenever one turns out to be outdated.
@@ -35,6 +35,15 @@ const CLAIM_READS_MAX: usize = 4;
 pub(crate) enum Subject {
     Recording(RecordingId),
     Query(QueryId),
+}
+
+/// Why a token may read a claim, in the order of how much that needs of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Grounds {
+    /// It is the owner's, or an administrator's.
+    Own,
+    DefaultReader,
+    NamedReader,
 }
 
 /// What never changes of a query.
@@ -147,9 +156,8 @@ impl Node {
                 if !may_read(token, &claim) {
                     continue;
                 }
-                // An etcd that was rolled back may name a reader who has been removed.
-                let is_mere_reader = !token.administrator && claim.owner != token.user;
-                if is_mere_reader && catalog.is_outdated(&entry, patience).await.map_err(refusal)? {
+                let is_outdated = |patience| catalog.is_outdated(&entry, patience);
+                if Grounds::of(token, &entry).are_outdated(patience, is_outdated).await? {
                     continue 'reading;
                 }
                 return Ok(claim);
@@ -161,7 +169,8 @@ impl Node {
     }
 
     pub(crate) async fn claims_for(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError> {
-        Ok(self.all_claims().await?.filter(|claim| may_read(token, claim)).collect())
+        let claims = self.list_for(token).await?.into_iter().map(|entry| self.access.show(entry));
+        Ok(claims.filter(|claim| may_read(token, claim)).collect())
     }
 
     /// Applies the rule of [`Node::check_access`] to a list.
@@ -176,7 +185,7 @@ impl Node {
         let mut grants = HashMap::<UploadId, bool>::new();
         // A recording that has been deleted has `None`.
         let mut is_readable = HashMap::<String, Option<bool>>::new();
-        for entry in self.storage.catalog.list().await.map_err(refusal)? {
+        for entry in self.list_for(token).await? {
             let (folder, claim) = (entry.folder, self.access.show(entry));
             grants.insert(folder, may_read(token, &claim));
             if grants[&folder] {
@@ -196,9 +205,18 @@ impl Node {
         Ok(())
     }
 
-    async fn all_claims(&self) -> Result<impl Iterator<Item = SavedRecording>, ApiError> {
-        let claims = self.storage.catalog.list().await.map_err(refusal)?;
-        Ok(claims.into_iter().map(|entry| self.access.show(entry)))
+    /// Every claim, once the store has been asked about those that are shared with the token.
+    async fn list_for(&self, token: &Token) -> Result<Vec<Entry>, ApiError> {
+        let catalog = &self.storage.catalog;
+        let entries = catalog.list().await.map_err(refusal)?;
+        let readable = entries.iter().filter(|&it| may_read(token, &self.access.show(it.clone())));
+        let grounds = readable.map(|entry| Grounds::of(token, entry)).max().unwrap_or(Grounds::Own);
+        let is_outdated = |patience| catalog.is_list_outdated(patience);
+        if grounds.are_outdated(FIRST_CHECK_PATIENCE, is_outdated).await? {
+            drop(entries);
+            return catalog.list().await.map_err(refusal);
+        }
+        Ok(entries)
     }
 
     async fn origin(&self, id: QueryId) -> Result<Origin, ApiError> {
@@ -208,6 +226,33 @@ impl Node {
         let origin = self.queries.origin(id).await?;
         self.access.remember(id, origin.clone()).await;
         Ok(origin)
+    }
+}
+
+impl Grounds {
+    /// For a claim that the token may read.
+    fn of(token: &Token, entry: &Entry) -> Grounds {
+        if token.administrator || entry.label.owner == token.user {
+            Grounds::Own
+        } else if entry.label.readers.is_none() {
+            Grounds::DefaultReader
+        } else {
+            Grounds::NamedReader
+        }
+    }
+
+    /// An etcd that was rolled back may have a reader who has been removed, so this asks the store.
+    async fn are_outdated<F: Future<Output = Result<bool, contrail_catalog::Error>>>(
+        self,
+        patience: Duration,
+        ask_store: impl FnOnce(Duration) -> F,
+    ) -> Result<bool, ApiError> {
+        match self {
+            Grounds::Own => Ok(false),
+            // A store that is away must not stop the queries of a whole cluster.
+            Grounds::DefaultReader => Ok(ask_store(RECHECK_PATIENCE).await.unwrap_or(false)),
+            Grounds::NamedReader => ask_store(patience).await.map_err(refusal),
+        }
     }
 }
 

@@ -5,9 +5,11 @@ use contrail_client::{Client, Method};
 use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_recording::RecordingId;
+use contrail_testkit::open_bug;
 use object_store::memory::InMemory;
 use reqwest::StatusCode;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::api::{code, get};
 use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
@@ -62,33 +64,66 @@ async fn a_removed_reader_stays_out_when_etcd_is_rolled_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn he_does_so_even_while_the_store_is_away() {
     let scene = Scene::start().await;
-    let (site, bob) = (&scene.site, remove_a_reader_and_roll_back(&scene).await);
+    let bob = remove_a_reader_and_roll_back(&scene).await;
+    assert_eq!(status_without_store(&scene).await, StatusCode::SERVICE_UNAVAILABLE);
+    let is_refused = async || code(bob.recording(scene.recording).await) == ErrorCode::Forbidden;
+    eventually("he is refused", is_refused).await;
+}
+
+#[test]
+fn so_does_a_default_reader() {
+    let test = async {
+        let scene = Scene::with_default_readers(&["user:bob"]).await;
+        make_private_and_roll_back(&scene).await;
+        assert_ne!(status_without_store(&scene).await, StatusCode::OK, "he is let in");
+    };
+    open_bug("S111", "he is let in", || Runtime::new().unwrap().block_on(test));
+}
+
+/// What Bob is answered while the store is away. The owner is still served.
+async fn status_without_store(scene: &Scene) -> StatusCode {
+    let site = &scene.site;
     let url = format!("{}/v1/recordings/{}", site.settings_for(1).nodes[0], scene.recording);
     let secret = site.token_for("bob").await.secret;
     site.on(GATEWAYS, TestCluster::pause);
     let response = trusting(site).build().unwrap().get(url).bearer_auth(secret).send().await;
     let owners = scene.ann.recording(scene.recording).await;
     site.on(GATEWAYS, TestCluster::resume);
-    assert_eq!(response.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
     assert_eq!(owners.unwrap().name, NAME);
-    let is_refused = async || code(bob.recording(scene.recording).await) == ErrorCode::Forbidden;
-    eventually("he is refused", is_refused).await;
+    response.unwrap().status()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_no_list_shows_him_the_recording_or_its_queries() {
+    for asks_for_queries in [false, true] {
+        let scene = Scene::start().await;
+        let bob = remove_a_reader_and_roll_back(&scene).await;
+        let listed = match asks_for_queries {
+            true => bob.queries(&Default::default()).await.unwrap().queries.len(),
+            false => bob.recordings().await.unwrap().len(),
+        };
+        assert_eq!(listed, 0, "queries: {asks_for_queries}");
+    }
 }
 
 /// Gives the reader's client.
 async fn remove_a_reader_and_roll_back(scene: &Scene) -> Client {
+    scene.share(&["user:bob"]).await;
+    make_private_and_roll_back(scene).await;
+    scene.user("bob", &[]).await
+}
+
+async fn make_private_and_roll_back(scene: &Scene) {
     let etcd = connect_to_etcd(&scene.site).await;
     let write = async |key: &[u8], value: &[u8]| {
         etcd.txn(Txn::new().and_then([TxnOp::put(key, value, None)])).await.unwrap();
     };
     // No node gets a turn at rebuilding the catalog.
     write(b"/contrail/catalog/cleaner", b"").await;
-    scene.share(&["user:bob"]).await;
     let claim = scene.ann.recording(scene.recording).await.unwrap().claim;
     let shared = etcd.get(&format!("/contrail/catalog/uploads/{claim}")).await.unwrap().unwrap();
     scene.share(&[]).await;
     write(shared.key(), shared.value()).await;
-    scene.user("bob", &[]).await
 }
 
 async fn connect_to_etcd(site: &Site) -> Etcd {
@@ -237,8 +272,12 @@ async fn the_audit_log_says_who_read_and_asked_what(scene: &Scene) {
 
 impl Scene {
     async fn start() -> Scene {
+        Scene::with_default_readers(&[]).await
+    }
+
+    async fn with_default_readers(readers: &[&str]) -> Scene {
         let site = Site::with_settings(2, |settings| {
-            settings.access.default_readers.clear();
+            settings.access.default_readers = readers.iter().map(ToString::to_string).collect();
             settings.limits.client_timeout_seconds = 86_400;
         });
         let site = site.await;

@@ -1,0 +1,13 @@
+# S111. A default reader gets back in if etcd is rolled back while the store is away (open)
+
+**How it shows.** A recording is open to `default_readers`, and its owner then names its readers for the first time. etcd is rolled back to before that. If the store takes over half a second
+to answer, a default reader is let in. That ends when the store answers.
+
+**Cause.** Only the store knows of the change, and a node that cannot ask it goes by etcd.
+
+**Test.** `access.rs` `so_does_a_default_reader`, which is expected to fail.
+
+**Tried.** Default readers were made to wait for the store, as named ones do ([L10](l10-rollback-overwrites.md)). Then an outage of the store refused nearly everybody's queries, also those that need nothing of it,
+and `the_api_keeps_its_rules` and `revoking_a_token_ends_its_queries_and_no_others` failed. To a node, that outage looks just like this bug.
+
+**Left to try.** Nodes could watch the labels in etcd, and wait only if one has gone back, or if they have not seen the store since their watch began.
