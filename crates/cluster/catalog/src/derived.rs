@@ -32,7 +32,7 @@ impl Catalog {
     }
 
     /// Removes the oldest derived objects from a store that is nearly full, unless some node has
-    /// just looked. True while the space of any that were removed may not show in the reports.
+    /// just looked. Returns [`Catalog::is_reclaiming`].
     pub(crate) async fn evict_derived(&self, space: Space) -> Result<bool, Error> {
         if self.take_turn(EVICTOR_KEY, EVICTION_PERIOD).await? {
             let mut objects = self.oldest_derived().await?;
@@ -49,6 +49,11 @@ impl Catalog {
                 self.remove(objects.into_iter().map(|(_, _, path)| path).collect()).await?;
             }
         }
+        self.is_reclaiming().await
+    }
+
+    /// Whether derived objects have been evicted whose space may not show in the reports yet.
+    pub async fn is_reclaiming(&self) -> Result<bool, Error> {
         Ok(self.etcd.get(RECLAIMING_KEY).await?.is_some())
     }
 

@@ -8,6 +8,8 @@ pub enum Error {
     /// The store did not answer. Trying again may help.
     #[error("the linked graph is unavailable: {0}")]
     Unavailable(String),
+    #[error("the store has no room for the linked graph: {0}")]
+    Full(String),
     /// See [`IfShort`](crate::read::IfShort).
     #[error("the query would be much faster with more memory")]
     WantsMemory,

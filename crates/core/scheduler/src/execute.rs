@@ -371,6 +371,7 @@ impl From<contrail_graph::Error> for TaskError {
         match error {
             contrail_graph::Error::Damaged(reason) => Failure::Graph(reason).into(),
             contrail_graph::Error::Unavailable(reason) => Failure::Unavailable(reason).into(),
+            contrail_graph::Error::Full(reason) => Failure::StoreFull(reason).into(),
             contrail_graph::Error::WantsMemory => TaskError::OutOfMemory,
             contrail_graph::Error::Output(error) => error.into(),
         }

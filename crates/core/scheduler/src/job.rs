@@ -164,6 +164,8 @@ pub enum Failure {
     Crashed(String),
     #[error("another coordinator has taken the query over")]
     Superseded,
+    #[error("the store has no room for the linked graph: {0}")]
+    StoreFull(String),
 }
 
 impl Series {

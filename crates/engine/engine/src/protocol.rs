@@ -96,6 +96,8 @@ pub(crate) enum Reply {
     Item(Range<usize>),
     NotFound,
     Failed(String),
+    /// The store has no room for what was to be written.
+    Full(String),
 }
 
 pub(crate) fn frame(header: &impl Serialize, payload: &[u8], file: Option<File>) -> Frame {

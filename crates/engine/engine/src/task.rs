@@ -486,6 +486,13 @@ impl Session {
             Ok(None) => reply(Reply::NotFound, &[], None),
             Err(reason) => reply(Reply::Failed(reason), &[], None),
         };
+        let written = |outcome| match outcome {
+            Ok(()) => Reply::Done,
+            Err(Failure::Graph(_)) => Reply::NotFound,
+            Err(Failure::StoreFull(reason)) => Reply::Full(reason),
+            Err(Failure::Unavailable(reason)) => Reply::Failed(reason),
+            Err(failure) => Reply::Failed(failure.to_string()),
+        };
         let (driver, series) = (self.driver.clone(), self.grant.job.series);
         let (id, policy, may_write) =
             (RecordingId(self.grant.job.layout.recording), series.policy, self.grant.job.is_link());
@@ -511,20 +518,10 @@ impl Session {
                 });
             }
             Call::WriteGraph { name } if may_write => self.calls.send(cost, async move {
-                with_bytes(
-                    driver
-                        .graphs
-                        .write(id, policy, &name, payload)
-                        .await
-                        .map(|()| Some(Bytes::new())),
-                )
+                reply(written(driver.graphs.write(id, policy, &name, payload).await), &[], None)
             }),
             Call::Publish(outcome) if may_write => self.calls.send(cost, async move {
-                with_bytes(match driver.graphs.publish((id, policy), outcome).await {
-                    Ok(()) => Ok(Some(Bytes::new())),
-                    Err(Failure::Graph(_)) => Ok(None),
-                    Err(failure) => Err(failure.to_string()),
-                })
+                reply(written(driver.graphs.publish((id, policy), outcome).await), &[], None)
             }),
             Call::WriteGraph { .. } | Call::Publish(_) => {
                 self.calls

@@ -5,7 +5,7 @@ use std::time::Instant;
 use contrail_api::{ErrorCode, QueryState};
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
-use contrail_query::Query;
+use contrail_query::{Policy, Query};
 use contrail_recording::{Message, Messages};
 use contrail_settings::{Limits, NodeSettings, SPACE_REPORTS_PREFIX};
 use contrail_store::Gateways;
@@ -179,6 +179,22 @@ async fn a_full_store_gets_no_answer_promised_but_a_lost_one_is_still_read() {
     for _ in 0..3 {
         assert_answer(&client, &lost, &expected).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_in_a_full_store_says_that_it_is_full() {
+    let bench = Bench::start(Limits::default()).await;
+    let (client, recording) = (&bench.site.client, bench.site.record_echo(ECHOES).await);
+    bench.fill_store().await;
+    let outcome = match client.link(recording.parse().unwrap(), Policy::Data).await {
+        Ok(graph) => within_limit("the error", client.answer(&graph.link.unwrap())).await.map(drop),
+        Err(error) => Err(error),
+    };
+    assert_eq!(code(outcome), ErrorCode::StoreFull);
+    bench.report_space(ROOMY);
+    let is_seen = async || metric(&bench.site, "contrail_store_used_ratio ").await < Some(0.7);
+    eventually("the node sees the report", is_seen).await;
+    bench.site.ok(&format!("link {recording}"), "").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -188,6 +188,14 @@ impl Coordinator {
             {
                 self.suffer(error).await;
             }
+            // Older graphs are being evicted, which may make room.
+            Stop::Failed(error)
+                if error.code == ErrorCode::StoreFull
+                    && self.claim.record.is_link()
+                    && self.queries.parts.catalog.is_reclaiming().await.unwrap_or(true) =>
+            {
+                self.suffer(error).await;
+            }
             // Its readers look again, and then have their rows computed on demand.
             Stop::Failed(error)
                 if error.code == ErrorCode::StoreFull && self.claim.record.repairing =>
@@ -419,7 +427,11 @@ impl Coordinator {
         } else if self.record().is_owed() {
             OWED_FAILURE_PAUSE
         } else {
-            self.finish(Err(ApiError::new(ErrorCode::StoreFailed, error)), None).await;
+            let code = match error.code {
+                ErrorCode::StoreFull => ErrorCode::StoreFull,
+                _ => ErrorCode::StoreFailed,
+            };
+            self.finish(Err(ApiError::new(code, error)), None).await;
             return;
         };
         self.queries.parts.leave.run_until_cancelled(sleep(pause)).await;
@@ -483,6 +495,7 @@ pub(crate) fn explain(failure: Failure) -> ApiError {
         Failure::Recording(_) => ErrorCode::BadRecording,
         Failure::OverBudget(_) => ErrorCode::OverBudget,
         Failure::Crashed(_) => ErrorCode::Crashed,
+        Failure::StoreFull(_) => ErrorCode::StoreFull,
     };
     ApiError::new(code, failure)
 }

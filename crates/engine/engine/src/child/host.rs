@@ -150,6 +150,7 @@ impl Host for TaskHost<'_> {
     fn publish(&self, outcome: LinkOutcome) -> Result<(), TaskError> {
         match block_on(self.front.call(Call::Publish(outcome), &[])).reply {
             Reply::Failed(reason) => Err(Failure::Unavailable(reason).into()),
+            Reply::Full(reason) => Err(Failure::StoreFull(reason).into()),
             Reply::NotFound => Err(Failure::Graph("some of it has been deleted".into()).into()),
             _ => Ok(()),
         }
@@ -218,6 +219,7 @@ impl Objects for TaskHost<'_> {
 fn payload(name: &str, response: Response) -> Result<Bytes, contrail_graph::Error> {
     match response.reply {
         Reply::Failed(reason) => Err(contrail_graph::Error::Unavailable(reason)),
+        Reply::Full(reason) => Err(contrail_graph::Error::Full(reason)),
         Reply::NotFound => {
             Err(contrail_graph::Error::Damaged(format!("{name} is missing or short")))
         }

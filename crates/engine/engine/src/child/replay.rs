@@ -185,7 +185,7 @@ impl WholeObjects for RecordingObjects {
                 path: path.to_string(),
                 source: "it is missing".into(),
             }),
-            Reply::Failed(reason) => {
+            Reply::Failed(reason) | Reply::Full(reason) => {
                 Err(object_store::Error::Generic { store: "front", source: reason.into() })
             }
             Reply::Done | Reply::TrustedFile | Reply::Item(_) => Ok(response.payload),

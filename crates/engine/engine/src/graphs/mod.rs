@@ -145,9 +145,15 @@ impl Graphs {
         policy: Policy,
         name: &str,
         bytes: Bytes,
-    ) -> Result<(), String> {
-        let written = self.store(id)?.put(&path(policy, name), bytes.into()).await;
-        written.map(drop).map_err(|error| with_causes(&error))
+    ) -> Result<(), Failure> {
+        let store = self.store(id).map_err(Failure::Unavailable)?;
+        match store.put(&path(policy, name), bytes.into()).await {
+            Ok(_) => Ok(()),
+            Err(error) if is_for_lack_of_room(&error) => {
+                Err(Failure::StoreFull(with_causes(&error)))
+            }
+            Err(error) => Err(Failure::Unavailable(with_causes(&error))),
+        }
     }
 
     pub(crate) async fn close(&self, id: RecordingId, policy: Policy) {
@@ -182,6 +188,12 @@ fn wanted((id, policy): Key, reads: &[Read]) -> Option<Vec<Wanted>> {
         is_shared: *is_shared,
     });
     Some(wanted.collect())
+}
+
+fn is_for_lack_of_room(error: &(dyn std::error::Error + 'static)) -> bool {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    let mut kinds = causes.filter_map(|cause| cause.downcast_ref().map(std::io::Error::kind));
+    kinds.any(|kind| kind == std::io::ErrorKind::StorageFull)
 }
 
 fn folder(policy: Policy) -> Path {

@@ -33,9 +33,7 @@ impl Graphs {
     /// [`Failure::Graph`] if some of the outcome's objects have been deleted.
     pub(crate) async fn publish(&self, key: Key, outcome: LinkOutcome) -> Result<(), Failure> {
         let notice = format!("{NOTICES}/{:032x}", rand::random::<u128>());
-        self.write(key.0, key.1, &notice, "publishing".into())
-            .await
-            .map_err(Failure::Unavailable)?;
+        self.write(key.0, key.1, &notice, "publishing".into()).await?;
         let written = self.write_state(key, outcome).await;
         // What is left over only takes room, and goes with the next graph or with the recording.
         if self.delete_objects(key, vec![path(key.1, &notice)]).await.is_ok() && written.is_ok() {
@@ -93,7 +91,7 @@ impl Graphs {
             return Err(Failure::Graph("some of it was deleted while it was being linked".into()));
         }
         let text = state.encode(key, self.trust);
-        self.write(key.0, key.1, STATE, text.into()).await.map_err(Failure::Unavailable)
+        self.write(key.0, key.1, STATE, text.into()).await
     }
 
     async fn sweep(&self, key: Key) -> Result<(), Failure> {

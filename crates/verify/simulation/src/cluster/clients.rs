@@ -306,7 +306,7 @@ impl Cluster {
         let failed_tasks = count(&["fault: a task fails"]);
         let is_excused = match failure {
             Failure::Busy => !is_acknowledged,
-            Failure::Recording(_) => false,
+            Failure::Recording(_) | Failure::StoreFull(_) => false,
             Failure::Superseded => !is_rightful,
             // Two planners that link one series at once can also delete each other's objects.
             Failure::Graph(_) => {

@@ -99,7 +99,9 @@ impl Dataflow {
                 let reason = format!("one of its tasks needs over {} MiB", memory.had_bytes >> 20);
                 return Err(Failure::OverBudget(reason));
             }
-            TaskError::Failed(failure @ (Failure::Recording(_) | Failure::Graph(_))) => {
+            TaskError::Failed(
+                failure @ (Failure::Recording(_) | Failure::Graph(_) | Failure::StoreFull(_)),
+            ) => {
                 return Err(failure.clone());
             }
             TaskError::Failed(failure) => failure.clone(),
