@@ -9,7 +9,7 @@ the sound disks, when they return, log `rewind_divergent_log` and delete the obj
 
 **Fix.** `ceph/witnesses.rs` has the rule: each such set needs a member that has run ever since, or three members accounted for. `history.rs` reads the sets from the
 monitors' old maps, back to an epoch at which every group was seen active. Only a daemon that answers counts as running. Daemons that must come back together
-announce themselves among the monitors' keys, and the pools are paused until all are up. A daemon whose fellows die before the groups are active is ended and waits again.
+announce themselves among the monitors' keys, and the pools are paused until all are up. A daemon whose fellows die before the groups are active waits again.
 
 **Tests.** `two_old_disks_cannot_undo_the_writes_of_a_sound_one_that_is_late`, `after_a_blackout_a_healthy_store_goes_on_without_one_host`,
 `a_daemon_whose_fellow_witnesses_die_while_it_starts_goes_back_to_waiting`, `an_operator_can_give_up_a_storage_host_that_the_others_wait_for`, and the rule's own.
@@ -22,4 +22,4 @@ not groups, so a large store may wait where it need not. Every start after a ful
 - Starting all daemons when all are present, or lifting `noup`: they join one by one, and the first three can go active alone.
 - Waiting until the groups are active without the disk: after a blackout that is never.
 
-**Not covered.** A machine resumed with its old memory makes no start, and witnesses may die just as a daemon joins. See L50 and L51.
+**Later.** A machine resumed with its old memory makes no start, and witnesses may die just as a daemon joins. L51 has how the rule is now enforced.

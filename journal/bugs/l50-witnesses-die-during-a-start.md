@@ -6,10 +6,6 @@ beside it. Its supervisor let it go on joining.
 **Cause.** The supervisor looked at the witnesses only after the daemon had joined, and then waited 8 s more. With the two others the groups go active at once,
 and after that nothing counts as missing. L51's test shows that the writes are then lost.
 
-**Fix.** It looks twice a second while the daemon boots, and ends it as soon as a witness that it needs is down.
+**Fix.** At first it looked twice a second while the daemon booted, which missed witnesses that died in the last three seconds. The fix of L51 has replaced that.
 
 **Test.** `an_old_disk_does_not_join_once_its_fellow_witnesses_have_died`.
-
-**Cost.** A few requests to the monitors during each start. A false alarm at that time can cost one more start.
-
-**Not covered.** Witnesses that die in the last three seconds or so before it joins. That is L51.

@@ -17,4 +17,4 @@ three copies again; with one lost, nothing waits. Acknowledgements need the moni
 **Ways that do not work** (reasoned, not run). An attestation every five seconds is either stale or slow. A small write to each chunk would make Ceph copy it first, but reaches only
 its first 4 MiB, and a continuous run has too many chunks.
 
-**Not covered.** A host that died in the last two seconds or so may still count, since nobody knows yet.
+**Later.** Since L51 every daemon that is up must also answer, so a host that has just died no longer counts.

@@ -1,190 +1,115 @@
-//! When a storage daemon may start, by the rule of [`witnesses`](super::witnesses).
+//! Lets storage daemons join, by the rule of [`witnesses`](super::witnesses).
 //!
-//! Mostly the daemons that run are witnesses enough, and it starts at once. Otherwise it waits until
-//! enough others have announced that they wait too. They cannot all join in one instant, so the
-//! pools are paused until they have.
+//! No supervisor is in charge. Each that has a stake looks at the store, and takes the next steps of
+//! the [`plan`](super::plan). So one that dies at any point leaves nothing that another cannot end.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use serde::{Deserialize, Serialize};
-use serde_json::json;
+use anyhow::Result;
 
+use super::announcements::{self, Standing};
+use super::gates::{CLOSED, HELD_UP};
 use super::history::{self, History};
-use super::map::{Map, Rule, Tree};
-use super::witnesses::{Attendance, Period};
+use super::plan::{Plan, Request};
+use super::turns::Turns;
+use super::view::{Probes, View};
 use super::{Session, pause};
 
-/// Among the monitors' keys, followed by a daemon's ID.
-const ANNOUNCEMENT_PREFIX: &str = "contrail/storage/announced/";
+/// A gate is closed again if its daemon has not joined in this time.
+const OPEN_GATE_LIMIT: Duration = Duration::from_secs(10);
+/// A daemon that is held up may be half alive, and the reason why the store does not settle. So
+/// all are released after this time, and after twice as long at each further attempt.
+const HOLD_LIMIT: Duration = Duration::from_secs(45);
+/// Time for the monitors to mark such a daemon down.
+const RELEASE_TIME: Duration = Duration::from_secs(2);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Admission {
+    /// That of the supervisor's process.
+    name: String,
     history: History,
+    turns: Turns,
+    open_since: BTreeMap<i32, Instant>,
+    hold: Option<Hold>,
 }
 
-/// What is known of a daemon that does not run.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Standing {
-    /// Its supervisor starts it as soon as it may.
-    Waiting,
-    /// Its disk is damaged, or an operator has given it up.
-    Lost,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-struct Announcement {
-    standing: Standing,
-    /// As in the map, so the announcement lapses when the daemon joins again.
-    up_from: u64,
-}
-
-/// The store at one moment.
-struct View {
-    map: Map,
-    tree: Tree,
-    periods: Vec<Period>,
-    announced: BTreeMap<i32, Standing>,
-    attendance: Attendance,
-}
-
-/// Tells the others not to wait for the disk of `host`, which may not even say whose it is.
-pub(super) fn announce_damage(session: &Session, host: &str) -> Result<()> {
-    let tree = Tree::read(session)?;
-    tree.daemons_of(host).iter().try_for_each(|&id| announce(session, id, Standing::Lost))
-}
-
-fn announce(session: &Session, id: i32, standing: Standing) -> Result<()> {
-    let up_from = Map::read(session)?.daemon(id).map_or(0, |daemon| daemon.up_from);
-    let key = format!("{ANNOUNCEMENT_PREFIX}{id}");
-    let value = serde_json::to_string(&Announcement { standing, up_from })?;
-    session.command(&json!({ "prefix": "config-key set", "key": key, "val": value }), "").map(drop)
+/// The attempts to settle the store with daemons held up.
+#[derive(Debug)]
+struct Hold {
+    settled: u64,
+    first_began: Instant,
+    latest_began: Option<Instant>,
 }
 
 impl Admission {
-    /// Succeeds if the daemon `id` may start now. Either way the others hear of it.
-    pub(super) fn admit(&mut self, session: &Session, id: i32, standing: Standing) -> Result<()> {
-        if read_announcements(session, &Map::read(session)?)?.get(&id) != Some(&standing) {
-            announce(session, id, standing)?;
-        }
-        let mut view = self.view(session)?.probed(session);
-        view.attendance.accounted_for.insert(id);
-        // Where none runs, it could serve nothing, and would only add periods to account for.
-        let joins_others = !view.attendance.running.is_empty();
-        if view.missing(|_| true).is_empty() || joins_others && view.missing_for(id).is_empty() {
-            return Ok(());
-        }
-        // The store may serve without the missing, though nobody has noted that.
-        if joins_others && history::settle(session).is_ok_and(|has_moved| has_moved) {
-            bail!("the store has just settled");
-        }
-        view.attendance.accounted_for.extend(view.announced.keys());
-        view.check_none_of(&view.missing(|_| true))?;
-        pause::begin(session)
+    pub(super) fn new(name: &str) -> Admission {
+        let (history, turns, open_since) = Default::default();
+        Admission { name: name.to_owned(), history, turns, open_since, hold: None }
     }
 
-    /// Ends a pause of the pools, if there is one. It fails while witnesses have yet to join.
-    pub(super) fn resume_pools(&mut self, session: &Session) -> Result<()> {
-        let (map, rules) = (Map::read(session)?, Rule::read_all(session)?);
-        if !pause::has_begun(&map, &rules) {
-            return Ok(());
+    /// Takes the next steps, if any, and returns the store as it was before them.
+    pub(super) fn step(&mut self, session: &Session, request: Option<Request>) -> Result<View> {
+        let probes = Probes::take(session)?;
+        let mut view = View::read(session, &mut self.history, &probes)?;
+        // Once every group has been active, nobody is a suspect, and nobody need be waited for.
+        let has_stake = request.is_some_and(|it| view.may_be_asked_about(it.id, it.intact_since))
+            || !view.suspects().is_empty();
+        let may_settle = !view.attendance.running.is_empty() && view.all_up_are_running();
+        if has_stake && may_settle && history::settle(session).is_ok_and(|has_moved| has_moved) {
+            view = View::read(session, &mut self.history, &probes)?;
         }
-        let view = self.view(session)?.probed(session);
-        view.check_none_of(&view.missing(|_| true))?;
-        pause::end(session, &map, &rules)
+        let (plan, _) = self.plan(&view, request);
+        if !plan.needs_turn() {
+            plan.carry_out(&view, session, None)?;
+        } else if let Some(turn) = self.turns.take(session, &self.name)? {
+            view = View::read(session, &mut self.history, &probes)?;
+            let (plan, is_overdue) = self.plan(&view, request);
+            plan.carry_out(&view, session, Some(&turn))?;
+            if is_overdue {
+                self.hold.iter_mut().for_each(|hold| hold.latest_began = None);
+                thread::sleep(RELEASE_TIME);
+            }
+        }
+        Ok(view)
     }
 
-    /// The hosts that the daemon `id` needed beside it when it started after `epoch`, and that have
-    /// gone down before every placement group was active again.
-    pub(super) fn lost_witnesses(
-        &mut self,
-        session: &Session,
-        id: i32,
-        epoch: u64,
-    ) -> Result<Vec<String>> {
-        let mut view = self.view(session)?;
-        view.attendance.accounted_for.insert(id);
-        if pause::is_complete(&view.map, &Rule::read_all(session)?) {
-            return Ok(Vec::new());
+    /// Also tells whether daemons have been held up for too long.
+    fn plan(&mut self, view: &View, request: Option<Request>) -> (Plan, bool) {
+        if self.is_hold_overdue(view) {
+            return (Plan::retreat(view), true);
         }
-        Ok(view
-            .hosts(&view.missing(|period| period.epoch <= epoch && period.daemons.contains(&id))))
+        let unused = view.gates.keys().filter_map(|&id| view.map.daemon(id));
+        let unused = unused.filter(|daemon| !daemon.is_up() && !daemon.has(CLOSED));
+        let since = |id| self.open_since.get(&id).copied().unwrap_or_else(Instant::now);
+        self.open_since = unused.map(|daemon| (daemon.id, since(daemon.id))).collect();
+        let abandoned = self.open_since.iter().filter(|(_, at)| at.elapsed() > OPEN_GATE_LIMIT);
+        let abandoned = BTreeSet::from_iter(abandoned.map(|(&id, _)| id));
+        (Plan::next(view, request, &abandoned), false)
     }
 
-    /// Returns the hosts that nobody waits for any longer.
-    pub(super) fn give_up_the_missing(&mut self, session: &Session) -> Result<Vec<String>> {
-        let mut view = self.view(session)?.probed(session);
-        // Once the pools are paused, a host that was announced and has not joined is missing too.
-        if !pause::has_begun(&view.map, &Rule::read_all(session)?) {
-            view.attendance.accounted_for.extend(view.announced.keys());
+    fn is_hold_overdue(&mut self, view: &View) -> bool {
+        self.hold.take_if(|hold| hold.settled != view.settled);
+        if view.with_state(HELD_UP).is_empty() {
+            self.hold.iter_mut().for_each(|hold| hold.latest_began = None);
+            return false;
         }
-        let missing = view.missing(|_| true);
-        missing.iter().try_for_each(|&id| announce(session, id, Standing::Lost))?;
-        Ok(view.hosts(&missing))
-    }
-
-    fn view(&mut self, session: &Session) -> Result<View> {
-        let (map, tree) = (Map::read(session)?, Tree::read(session)?);
-        let periods = self.history.periods(session, map.epoch, &tree)?;
-        let announced = read_announcements(session, &map)?;
-        let up =
-            map.daemons.iter().filter(|each| each.is_up() && !announced.contains_key(&each.id));
-        let running = up.map(|daemon| (daemon.id, daemon.up_from)).collect();
-        let is_gone =
-            |id: &i32| tree.host_of(*id).is_none() || announced.get(id) == Some(&Standing::Lost);
-        let accounted_for =
-            periods.iter().flat_map(|period| &period.daemons).copied().filter(is_gone).collect();
-        let attendance = Attendance { running, accounted_for };
-        Ok(View { map, tree, periods, announced, attendance })
+        let first = Hold { settled: view.settled, first_began: Instant::now(), latest_began: None };
+        let hold = self.hold.get_or_insert(first);
+        let began = *hold.latest_began.get_or_insert_with(Instant::now);
+        began.elapsed() > HOLD_LIMIT + (began - hold.first_began)
     }
 }
 
-impl View {
-    /// Counts as running only the daemons that answer. After a blackout the map lists all as up.
-    fn probed(mut self, session: &Session) -> View {
-        let silent: Vec<i32> = thread::scope(|scope| {
-            let probe =
-                |&id: &i32| scope.spawn(move || (!session.is_answered_by(id)).then_some(id));
-            let probes = Vec::from_iter(self.attendance.running.keys().map(probe));
-            probes.into_iter().filter_map(|each| each.join().expect("no probe panics")).collect()
-        });
-        self.attendance.running.retain(|id, _| !silent.contains(id));
-        self
+/// Returns the hosts that nobody waits for any longer.
+pub(super) fn give_up_the_missing(session: &Session) -> Result<Vec<String>> {
+    let view = View::read(session, &mut History::default(), &Probes::take(session)?)?;
+    // Once the pools are paused, a host that was announced and has not joined is missing too.
+    let is_coming = !pause::has_begun(&view.map, &view.rules);
+    let missing = view.missing(view.announced.keys().copied().filter(|_| is_coming));
+    for &id in &missing {
+        announcements::announce(session, &view.map, id, Standing::Lost)?;
     }
-
-    fn missing(&self, is_meant: impl Fn(&Period) -> bool) -> BTreeSet<i32> {
-        let periods = self.periods.iter().filter(|period| is_meant(period));
-        periods.flat_map(|period| period.missing(&self.attendance)).collect()
-    }
-
-    fn missing_for(&self, witness: i32) -> BTreeSet<i32> {
-        self.missing(|period| period.daemons.contains(&witness))
-    }
-
-    fn hosts(&self, daemons: &BTreeSet<i32>) -> Vec<String> {
-        let hosts = daemons.iter().filter_map(|&id| self.tree.host_of(id).map(str::to_owned));
-        Vec::from_iter(BTreeSet::from_iter(hosts))
-    }
-
-    fn check_none_of(&self, missing: &BTreeSet<i32>) -> Result<()> {
-        ensure!(
-            missing.is_empty(),
-            "{} may hold writes that the disks here lack. Bring each back, if need be on an empty \
-             disk, or run `contrail cluster accept-loss` on a storage host that is waiting",
-            self.hosts(missing).join(", ")
-        );
-        Ok(())
-    }
-}
-
-fn read_announcements(session: &Session, map: &Map) -> Result<BTreeMap<i32, Standing>> {
-    let request = json!({ "prefix": "config-key dump", "key": ANNOUNCEMENT_PREFIX });
-    let values: HashMap<String, String> = session.query_with(request)?;
-    let standings = map.daemons.iter().filter_map(|daemon| {
-        let value = values.get(&format!("{ANNOUNCEMENT_PREFIX}{}", daemon.id))?;
-        let announcement: Announcement = serde_json::from_str(value).ok()?;
-        (announcement.up_from == daemon.up_from).then_some((daemon.id, announcement.standing))
-    });
-    Ok(standings.collect())
+    Ok(view.hosts(&missing))
 }

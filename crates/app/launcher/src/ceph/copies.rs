@@ -1,16 +1,17 @@
 //! Answers the nodes, which ask before each acknowledgement whether all objects have enough copies.
 //!
-//! Every monitor's supervisor answers, so the loss of one delays nothing.
+//! Every monitor's supervisor answers, so the loss of one delays nothing. It first makes sure that
+//! no daemon can go back to before those objects unnoticed.
 
 use std::fs::File;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 
 use anyhow::Result;
 use contrail_settings::{COPIES_ASKED_KEY, COPIES_CONFIRMED_KEY, COPIES_MIN};
-use serde::Deserialize;
 
+use super::gates::{self, CLOSED};
 use super::map::Map;
-use super::{ADMINISTRATOR, Session, Setup, groups};
+use super::{ADMINISTRATOR, Session, Setup, groups, tallies};
 use crate::etcd;
 use crate::supervisor::{POLL, write_note};
 
@@ -20,11 +21,6 @@ struct Confirmer {
     session: Option<Session>,
     /// The map at which the copies were last seen. It takes a new map to lose one.
     whole_at: Option<u64>,
-}
-
-#[derive(Debug, Deserialize)]
-struct MapSummary {
-    epoch: u64,
 }
 
 /// Answers until the result is dropped. Nobody waits for the thread, which may be in a watch.
@@ -71,11 +67,12 @@ impl Confirmer {
             Some(session) => session,
             None => self.session.insert(setup.connect(ADMINISTRATOR)?),
         };
-        if Some(session.query::<MapSummary>("osd stat")?.epoch) != self.whole_at {
-            let map = Map::read(session)?;
+        let map = Map::read(session)?;
+        if Some(map.epoch) != self.whole_at {
             groups::check_full_copies(session, &map, COPIES_MIN)?;
+            gates::set(session, CLOSED, &gates::left_open(&map, &gates::read(session)?))?;
             self.whole_at = Some(map.epoch);
         }
-        Ok(())
+        tallies::note(session, &map, &format!("{}/copies", setup.process.name))
     }
 }

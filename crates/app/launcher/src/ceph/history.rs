@@ -41,14 +41,23 @@ fn settled_epoch(session: &Session) -> Result<u64> {
 }
 
 impl History {
-    pub(super) fn periods(
-        &mut self,
-        session: &Session,
-        now: u64,
-        tree: &Tree,
-    ) -> Result<Vec<Period>> {
-        self.read(session, now)?;
-        let rules = Rule::read_all(session)?;
+    /// The epoch of the oldest map that Ceph may still ask a witness about.
+    pub(super) fn settled(&self) -> u64 {
+        self.0.keys().next().copied().unwrap_or_default()
+    }
+
+    /// For each daemon that has been up since then, the first epoch in which it was.
+    pub(super) fn first_up(&self) -> BTreeMap<i32, u64> {
+        let mut first = BTreeMap::new();
+        for map in self.0.values() {
+            for daemon in map.daemons.iter().filter(|daemon| daemon.is_up()) {
+                first.entry(daemon.id).or_insert(map.epoch);
+            }
+        }
+        first
+    }
+
+    pub(super) fn periods(&self, tree: &Tree, rules: &[Rule]) -> Vec<Period> {
         let mut led_through = HashMap::new();
         for daemon in self.0.values().flat_map(|map| &map.daemons) {
             led_through.insert((daemon.id, daemon.up_from), daemon.up_thru);
@@ -60,11 +69,11 @@ impl History {
         };
         let maps = self.0.values().enumerate();
         let maps = maps.filter(|&(index, map)| index == 0 || may_begin_writes(map));
-        let maps = maps.filter(|(_, map)| !pause::is_complete(map, &rules));
-        Ok(maps.map(|(_, map)| period(map, tree)).collect())
+        let maps = maps.filter(|(_, map)| !pause::is_complete(map, rules));
+        maps.map(|(_, map)| period(map, tree)).collect()
     }
 
-    fn read(&mut self, session: &Session, now: u64) -> Result<()> {
+    pub(super) fn read(&mut self, session: &Session, now: u64) -> Result<()> {
         let settled = settled_epoch(session)?.min(now);
         self.0.retain(|epoch, _| (settled..=now).contains(epoch));
         for epoch in (settled..=now).rev() {

@@ -35,7 +35,7 @@ pub(super) struct StorageDaemon {
     pub up_from: u64,
     /// A group that it leads takes writes only once this has reached the group's last change.
     pub up_thru: u64,
-    pub state: Vec<String>,
+    state: Vec<String>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -108,6 +108,11 @@ impl Map {
 impl StorageDaemon {
     pub(super) fn is_up(&self) -> bool {
         self.up == 1
+    }
+
+    /// Whether it has a state or a flag of its own, such as `full` or `noup`.
+    pub(super) fn has(&self, state: &str) -> bool {
+        self.state.iter().any(|each| each == state)
     }
 
     /// Whether groups are placed on it, be it up or down.

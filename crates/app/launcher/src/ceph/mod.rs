@@ -1,20 +1,29 @@
 //! Ceph as Contrail's store: monitors, storage daemons and S3 gateways.
 
 mod admission;
+mod announcements;
+mod applicant;
 mod copies;
+mod gates;
 mod gateway;
 mod groups;
 mod history;
+mod keys;
 mod map;
 mod monitor;
+mod news;
 mod pause;
+mod plan;
 mod pools;
 mod rados;
 mod reserve;
 mod space;
 mod storage;
 mod stores;
+mod tallies;
+mod turns;
 mod upkeep;
+mod view;
 mod witnesses;
 
 use std::io::{Read, Write};
@@ -27,9 +36,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_settings::{Secret, write_private};
+use rustix::net;
 use serde_json::{Value, json};
 
-use self::admission::Admission;
 pub(crate) use self::gateway::supervise as supervise_gateway;
 pub(crate) use self::monitor::supervise as supervise_monitor;
 use self::rados::Session;
@@ -107,8 +116,12 @@ impl Setup {
     }
 
     fn daemon(&self, name: &str) -> Command {
+        self.daemon_with_socket(name, DAEMON_SOCKET)
+    }
+
+    fn daemon_with_socket(&self, name: &str, socket: &str) -> Command {
         let mut command = self.program(name);
-        command.args(["--foreground", "--admin-socket", DAEMON_SOCKET]);
+        command.args(["--foreground", "--admin-socket", socket]);
         command
     }
 
@@ -118,10 +131,19 @@ impl Setup {
     }
 
     fn tell_daemon(&self, request: &Value) -> Result<Value> {
+        self.tell(DAEMON_SOCKET, request)
+    }
+
+    fn tell(&self, socket: &str, request: &Value) -> Result<Value> {
         let folder = std::fs::File::open(self.process.run_folder())?;
-        let path = format!("/proc/self/fd/{}/{DAEMON_SOCKET}", folder.as_raw_fd());
+        let path = format!("/proc/self/fd/{}/{socket}", folder.as_raw_fd());
+        let (family, kind) = (net::AddressFamily::UNIX, net::SocketType::STREAM);
         let mut socket =
-            UnixStream::connect(path).ok().context("the daemon is not listening yet")?;
+            UnixStream::from(net::socket_with(family, kind, net::SocketFlags::CLOEXEC, None)?);
+        // This limits the connecting too, which would wait for ever for a frozen daemon.
+        socket.set_write_timeout(Some(DAEMON_ANSWER_LIMIT))?;
+        let connected = net::connect(&socket, &net::SocketAddrUnix::new(path)?);
+        connected.ok().context("the daemon is not listening yet")?;
         socket.set_read_timeout(Some(DAEMON_ANSWER_LIMIT))?;
         socket.write_all(format!("{request}\0").as_bytes())?;
         let mut length = [0; 4];
@@ -161,7 +183,7 @@ pub(crate) fn accept_loss(process: &Process) -> Result<()> {
     let refusal = || Misuse(format!("{} waits for no storage host", process.name));
     ensure!(process.status().state == State::Waiting, refusal());
     let session = connect_as_operator(&Site { processes: vec![process.clone()] })?;
-    let given_up = Admission::default().give_up_the_missing(&session)?;
+    let given_up = admission::give_up_the_missing(&session)?;
     ensure!(!given_up.is_empty(), refusal());
     eprintln!("The store goes on without {}.", given_up.join(", "));
     Ok(())

@@ -42,7 +42,7 @@ pub(super) fn tend(supervisor: &Supervisor, setup: &Setup, ended: &Receiver<()>)
     let first = supervisor.process.config.cluster.hosts_with(Role::Monitor).next();
     let mut must_prepare = first.is_some_and(|host| host.name == supervisor.process.host().name);
     let (mut pause, mut last_outcome) = (POLL, String::new());
-    let mut upkeep = Upkeep::default();
+    let mut upkeep = Upkeep::new(supervisor);
     while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
         if supervisor.process.progress().state != State::Ready {
             continue;

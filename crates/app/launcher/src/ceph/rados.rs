@@ -26,7 +26,6 @@ const OPTIONS: [(&std::ffi::CStr, &std::ffi::CStr); 5] = [
 ];
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
-const PROBE_LIMIT: Duration = Duration::from_secs(1);
 
 type Handle = *mut c_void;
 type Text = *const c_char;
@@ -127,10 +126,8 @@ impl Session {
         serde_json::from_str(&answer).with_context(|| format!("cannot read the group {group}"))
     }
 
-    /// Whether a storage daemon answers now. The map can list a dead one as up.
-    pub(super) fn is_answered_by(&self, daemon: i32) -> bool {
-        let request = json!({ "prefix": "version" });
-        self.send(Addressee::Daemon(daemon), &request, "", PROBE_LIMIT).is_ok()
+    pub(super) fn query_daemon(&self, id: i32, request: &Value, limit: Duration) -> Result<Value> {
+        Ok(serde_json::from_str(&self.send(Addressee::Daemon(id), request, "", limit)?)?)
     }
 
     /// Runs a command that takes no arguments and answers in JSON.
@@ -326,13 +323,15 @@ mod tests {
         let site = Site::open(cluster.client_file().parent().unwrap()).unwrap();
         let session = super::super::connect_as_operator(&site).unwrap();
         (0..5).for_each(|number| cluster.pause(&format!("storage-{number}")).unwrap());
+        let (request, limit) = (json!({ "prefix": "version" }), Duration::from_secs(1));
+        let is_answered_by = |id| session.query_daemon(id, &request, limit).is_ok();
         std::thread::scope(|scope| {
             let question = scope.spawn(|| session.query_group::<Value>("1.0"));
             // This gives the question time to leave.
-            assert!(!session.is_answered_by(0));
+            assert!(!is_answered_by(0));
             let _ = cluster.ceph("osd down", &["ids=0,1,2,3,4".into()]);
             // A question to an unknown daemon makes the library fetch the new map.
-            assert!(!session.is_answered_by(99));
+            assert!(!is_answered_by(99));
             assert!(question.join().unwrap().is_err());
         });
     }

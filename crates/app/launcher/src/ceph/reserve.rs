@@ -24,7 +24,7 @@ const HOSTS_KEY: &str = "contrail/storage/hosts-when-full";
 pub(super) fn keep(supervisor: &Supervisor, session: &Session, map: &Map) -> Result<()> {
     let any_is = |state: &str| {
         let mut running = map.daemons.iter().filter(|daemon| daemon.is_up());
-        running.any(|daemon| daemon.state.iter().any(|each| each == state))
+        running.any(|daemon| daemon.has(state))
     };
     let is_raised = map.full_ratio as f32 == FULL_RATIO_FOR_DELETIONS as f32;
     if any_is("full") && !is_raised {

@@ -1,6 +1,6 @@
 //! One storage daemon, on a plain file.
 //!
-//! Any disk may be an old one, so the daemon starts only by leave of [`admission`]. An empty or
+//! Any disk may be an old one, so the daemon joins only by leave of [`Admission`]. An empty or
 //! damaged disk becomes a *new* daemon in the old one's place, which Ceph then fills. A store is
 //! replaced only if an empty one works where it does not, and running daemons hold all its objects.
 //! Even then its files are kept, and Ceph is never told that it is lost.
@@ -8,15 +8,17 @@
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
 
-use super::admission::{self, Admission, Standing};
+use super::admission::Admission;
+use super::announcements::{self, Standing};
+use super::applicant::{Applicant, Phase};
 use super::map::{Map, Tree};
 use super::stores::{self, Identity, Store};
-use super::{ADMINISTRATOR, Session, Setup, groups, history, space};
+use super::{ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, groups, history, news, space};
 use crate::process::State;
-use crate::supervisor::{Crashed, Daemon, Ended, Stopped, Supervisor};
+use crate::supervisor::{Crashed, Daemon, Ended, Helper, Stopped, Supervisor};
 
 /// A store on which the daemon crashes this often before it is ready may be damaged.
 const CRASHES_MAX: u32 = 3;
@@ -25,20 +27,31 @@ const CRASHES_MAX: u32 = 3;
 const COPIES_ELSEWHERE_MIN: usize = 2;
 /// How long to wait for those copies before the store is tried again.
 const REPLACEMENT_PATIENCE: Duration = Duration::from_secs(30);
-const WITNESS_CHECK_PERIOD: Duration = Duration::from_millis(500);
+const CHECK_PERIOD: Duration = Duration::from_millis(300);
+const WAITING_CHECK_PERIOD: Duration = Duration::from_secs(1);
+const FILLING: &str = "filling: some objects may still lack a copy";
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
-/// Longer than a false alarm about a daemon lasts, and well short of the half minute after which
-/// Ceph gives its placement groups to others.
-const TROUBLE_PATIENCE: Duration = Duration::from_secs(8);
+/// Stores that were set aside are offered if objects still lack copies after this time.
+const OFFER_PATIENCE: Duration = Duration::from_secs(8);
 
 struct Storage<'a> {
     supervisor: &'a Supervisor,
     setup: &'a Setup,
 }
 
-/// Tells whether a trouble has lasted for [`TROUBLE_PATIENCE`].
-#[derive(Default)]
-struct Trouble(Option<Instant>);
+/// A daemon that has been started.
+struct Started<'a> {
+    daemon: Daemon<'a>,
+    applicant: Applicant,
+    admission: Admission,
+}
+
+/// The time after a start in which objects still lack copies.
+struct Filling {
+    began: Instant,
+    checked: Instant,
+    set_aside: Option<Vec<(Helper, Applicant)>>,
+}
 
 pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
     let setup =
@@ -47,14 +60,12 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
     let mut crashes = 0;
     loop {
         let (store, standing) = storage.choose_store(crashes)?;
-        let epoch = storage.await_admission(&store.identity, standing)?;
-        let mut daemon = supervisor.spawn(store.command(setup, setup.daemon("ceph-osd"))?)?;
-        match storage.join(&mut daemon, store.identity.id, epoch) {
-            Ok(false) => {}
-            Ok(true) => {
+        let mut started = storage.start(&store, standing)?;
+        let _telling = news::begin_telling(setup, store.identity.id);
+        match storage.join(&mut started) {
+            Ok(()) => {
                 store.mark_as_tried();
-                crashes = 0;
-                storage.serve(daemon, store.identity.id, epoch)?;
+                return storage.serve(started);
             }
             // A crash on a store that has never worked would only repeat on another new one.
             Err(error) if error.is::<Crashed>() && !store.is_untried() => crashes += 1,
@@ -63,7 +74,7 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
     }
 }
 
-impl Storage<'_> {
+impl<'a> Storage<'a> {
     fn connect(&self) -> Result<Session> {
         self.setup.connect(ADMINISTRATOR)
     }
@@ -82,7 +93,7 @@ impl Storage<'_> {
                 self.check_disk_is_to_blame()?;
             }
             let announce =
-                || admission::announce_damage(&self.connect()?, &supervisor.process.name);
+                || announcements::announce_damage(&self.connect()?, &supervisor.process.name);
             supervisor.wait_for("the monitors", announce)?;
             if self.await_copies_elsewhere()? {
                 break;
@@ -123,8 +134,8 @@ impl Storage<'_> {
         })
     }
 
-    /// Returns the last epoch before the daemon may start.
-    fn await_admission(&self, identity: &Identity, standing: Standing) -> Result<u64> {
+    fn start(&self, store: &Store, standing: Standing) -> Result<Started<'a>> {
+        let (supervisor, setup, identity) = (self.supervisor, self.setup, &store.identity);
         let take_place = || self.take_place(&self.connect()?, identity);
         // Monitors that have forgotten a daemon may have lost everything, and then its disk is
         // all that is left.
@@ -134,106 +145,120 @@ impl Storage<'_> {
              again",
             self.supervisor.process.data().display()
         );
-        let mut admission = Admission::default();
-        self.supervisor.wait_for("other storage hosts", || {
-            let session = self.connect().context("the monitors are away")?;
-            admission.admit(&session, identity.id, standing)?;
-            Ok(Map::read(&session)?.epoch)
-        })
+        let apply = || Applicant::new(&self.connect()?, identity.id, standing, DAEMON_SOCKET);
+        let applicant = supervisor.wait_for("the monitors", apply)?;
+        let daemon = supervisor.spawn(store.command(setup, setup.daemon("ceph-osd"))?)?;
+        Ok(Started { daemon, applicant, admission: Admission::new(&supervisor.process.name) })
     }
 
     /// Takes the host's earlier daemons out of the placement. Returns false, having done nothing,
     /// if the monitors do not know this one.
     fn take_place(&self, session: &Session, identity: &Identity) -> Result<bool> {
-        if !identity.is_in(&Map::read(session)?) {
+        let map = Map::read(session)?;
+        if !identity.is_in(&map) {
             return Ok(false);
         }
         let tree = Tree::read(session)?;
         for id in
             tree.daemons_of(&self.supervisor.process.name).iter().filter(|&&id| id != identity.id)
         {
+            announcements::announce(session, &map, *id, Standing::Lost)?;
             let name = format!("osd.{id}");
-            session.command(&json!({ "prefix": "osd down", "ids": [name] }), "")?;
             session.command(&json!({ "prefix": "osd crush remove", "name": name }), "")?;
         }
         Ok(true)
     }
 
-    /// Waits until the daemon has joined. False if it loses its fellow witnesses before that, since
-    /// Ceph might then believe it alone from its first moment.
-    fn join(&self, daemon: &mut Daemon<'_>, id: i32, epoch: u64) -> Result<bool> {
-        let (mut admission, mut lost) = (Admission::default(), Vec::new());
-        let mut checked = Instant::now();
-        daemon.wait_until(|| {
-            stores::check_joined(self.setup).or_else(|joining| {
-                if checked.elapsed() > WITNESS_CHECK_PERIOD {
-                    let ask = |session| admission.lost_witnesses(&session, id, epoch);
-                    lost = self.connect().and_then(ask).unwrap_or_default();
-                    checked = Instant::now();
+    fn join(&self, started: &mut Started<'_>) -> Result<()> {
+        loop {
+            let phase = started.applicant.attend(self.setup, &mut started.admission);
+            started.daemon.check()?;
+            match &phase {
+                Ok(Phase::Serving) => return Ok(()),
+                Ok(Phase::Joining) => {
+                    self.supervisor.report(State::Starting, "joining the cluster")
                 }
-                if lost.is_empty() { Err(joining) } else { Ok(()) }
-            })
-        })?;
-        if !lost.is_empty() {
-            self.supervisor.note(&format!("it must not join without {}", lost.join(", ")));
+                Ok(Phase::Waiting(reason)) => self.report_waiting(reason),
+                Err(error) => self.supervisor.report(State::Starting, &format!("{error:#}")),
+            }
+            started.watch_after(&phase)?;
         }
-        Ok(lost.is_empty())
     }
 
-    /// Returns without an error only if the daemon has been ended, and must be admitted anew.
-    fn serve(&self, mut daemon: Daemon<'_>, id: i32, epoch: u64) -> Result<()> {
-        let mut admission = Admission::default();
-        while let Err(error) = self.connect().and_then(|session| admission.resume_pools(&session)) {
-            self.supervisor.report(State::Waiting, &format!("for other storage hosts: {error:#}"));
-            (0..3).try_for_each(|_| daemon.watch())?;
-        }
+    fn serve(&self, started: Started<'_>) -> Ended {
         std::thread::scope(|scope| {
             let (_running, ended) = mpsc::channel();
             scope.spawn(move || space::report(self.setup, &ended));
-            if self.fill(&mut daemon, || admission.lost_witnesses(&self.connect()?, id, epoch))? {
-                daemon.serve()?;
-            }
-            Ok(())
+            self.attend(started)
         })
     }
 
-    /// Reports the daemon as ready, and as filling until every object has all its copies. False if
-    /// it loses its fellow witnesses before that.
-    fn fill(
-        &self,
-        daemon: &mut Daemon<'_>,
-        mut lost_witnesses: impl FnMut() -> Result<Vec<String>>,
-    ) -> Result<bool> {
-        self.supervisor.report(State::Ready, "filling: some objects may still lack a copy");
-        let (mut alone, mut unfilled) = (Trouble::default(), Trouble::default());
-        let mut set_aside = None;
+    /// Reports the daemon as ready, and as filling until every object has had all its copies. If it
+    /// is marked down, it must be admitted anew.
+    fn attend(&self, mut started: Started<'_>) -> Ended {
+        let mut filling = Some(Filling::new());
+        let mut phase = Ok(Phase::Serving);
         loop {
-            let checked = Instant::now();
-            while checked.elapsed() < FILL_CHECK_PERIOD {
-                daemon.watch()?;
+            match (&phase, &filling) {
+                (Ok(Phase::Waiting(reason)), _) => self.report_waiting(reason),
+                (Ok(Phase::Serving), Some(_)) => self.supervisor.report(State::Ready, FILLING),
+                (Ok(Phase::Serving), None) => self.supervisor.report(State::Ready, ""),
+                (Ok(Phase::Joining) | Err(_), _) => {}
             }
-            let Ok(session) = self.connect() else { continue };
-            if history::settle(&session).and_then(|_| groups::check_all_copies(&session)).is_ok() {
-                return Ok(true);
-            }
-            let lost = lost_witnesses().unwrap_or_default();
-            if alone.has_lasted(!lost.is_empty()) {
-                self.supervisor.note(&format!("it must not serve without {}", lost.join(", ")));
-                return Ok(false);
-            }
-            if unfilled.has_lasted(true) && set_aside.is_none() {
-                let offered = stores::offer_those_set_aside(self.supervisor, self.setup);
-                let note =
-                    |error: &_| self.supervisor.note(&format!("cannot offer a store: {error:#}"));
-                set_aside = offered.inspect_err(note).ok();
+            started.watch_after(&phase)?;
+            phase = started.applicant.attend(self.setup, &mut started.admission);
+            started.daemon.check()?;
+            if let Ok(Phase::Serving) = phase {
+                filling.take_if(|filling| self.is_filled(filling, &mut started.admission));
             }
         }
     }
+
+    fn is_filled(&self, filling: &mut Filling, admission: &mut Admission) -> bool {
+        for (_, applicant) in filling.set_aside.iter_mut().flatten() {
+            // A daemon on a store that is truly damaged has ended.
+            let _ = applicant.attend(self.setup, admission);
+        }
+        if filling.checked.elapsed() < FILL_CHECK_PERIOD {
+            return false;
+        }
+        let check =
+            |session| history::settle(&session).and_then(|_| groups::check_all_copies(&session));
+        if self.connect().and_then(check).is_ok() {
+            return true;
+        }
+        filling.checked = Instant::now();
+        if filling.began.elapsed() > OFFER_PATIENCE && filling.set_aside.is_none() {
+            let offered = stores::offer_those_set_aside(self.supervisor, self.setup);
+            let note =
+                |error: &_| self.supervisor.note(&format!("cannot offer a store: {error:#}"));
+            filling.set_aside = offered.inspect_err(note).ok();
+        }
+        false
+    }
+
+    fn report_waiting(&self, reason: &str) {
+        self.supervisor.report(State::Waiting, &format!("for other storage hosts: {reason}"));
+    }
 }
 
-impl Trouble {
-    fn has_lasted(&mut self, is_there: bool) -> bool {
-        self.0 = is_there.then(|| self.0.unwrap_or_else(Instant::now));
-        self.0.is_some_and(|since| since.elapsed() > TROUBLE_PATIENCE)
+impl Started<'_> {
+    /// Watches the daemon until it is time to attend to it again.
+    fn watch_after(&mut self, phase: &Result<Phase>) -> Result<()> {
+        let began = Instant::now();
+        let period = match phase {
+            Ok(Phase::Waiting(_)) => WAITING_CHECK_PERIOD,
+            _ => CHECK_PERIOD,
+        };
+        while began.elapsed() < period {
+            self.daemon.watch()?;
+        }
+        Ok(())
+    }
+}
+
+impl Filling {
+    fn new() -> Filling {
+        Filling { began: Instant::now(), checked: Instant::now(), set_aside: None }
     }
 }

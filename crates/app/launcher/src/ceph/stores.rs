@@ -10,6 +10,8 @@ use contrail_settings::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::announcements::Standing;
+use super::applicant::Applicant;
 use super::map::Map;
 use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring};
 use crate::cluster_file::Port;
@@ -73,14 +75,17 @@ pub(super) fn try_an_empty_one(supervisor: &Supervisor, setup: &Setup) -> Result
     joined
 }
 
-pub(super) fn check_joined(setup: &Setup) -> Result<()> {
+fn check_joined(setup: &Setup) -> Result<()> {
     ensure!(setup.ask_daemon("status")?["state"] == "active", "joining the cluster");
     Ok(())
 }
 
 /// Starts a daemon on each store that was set aside, so that Ceph can fetch what only those hold.
 /// One that is truly damaged ends at once.
-pub(super) fn offer_those_set_aside(supervisor: &Supervisor, setup: &Setup) -> Result<Vec<Helper>> {
+pub(super) fn offer_those_set_aside(
+    supervisor: &Supervisor,
+    setup: &Setup,
+) -> Result<Vec<(Helper, Applicant)>> {
     let mut helpers = Vec::new();
     // Somebody may have copied a store back, and no daemon may run twice.
     let mut ids = HashSet::<i32>::from_iter(Store::open(&folder(setup)).map(|own| own.identity.id));
@@ -92,9 +97,13 @@ pub(super) fn offer_those_set_aside(supervisor: &Supervisor, setup: &Setup) -> R
             && ids.insert(store.identity.id)
         {
             supervisor.note(&format!("offering Ceph what is in {}", store.folder.display()));
-            let mut command = store.command(setup, setup.program("ceph-osd"))?;
-            command.arg("--foreground").args(UNPLACED);
-            helpers.push(supervisor.spawn_helper(command)?);
+            let (id, session) = (store.identity.id, setup.connect(ADMINISTRATOR)?);
+            let socket = format!("aside-{id}.socket");
+            let applicant = Applicant::new(&session, id, Standing::Lost, &socket)?;
+            let mut command =
+                store.command(setup, setup.daemon_with_socket("ceph-osd", &socket))?;
+            command.args(UNPLACED);
+            helpers.push((supervisor.spawn_helper(command)?, applicant));
         }
     }
     Ok(helpers)

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::admission::Admission;
 use super::map::{Map, Pool};
-use super::{Session, Setup, groups, history, pools, reserve};
+use super::{Session, Setup, groups, history, pools, reserve, tallies};
 use crate::supervisor::Supervisor;
 
 /// Asking every placement group is dear, so trimming waits for this many new maps.
@@ -17,7 +17,7 @@ const MAPS_BETWEEN_TRIMS: u64 = 20;
 /// One step moves the objects of at most this part of a pool's groups.
 const GROUPS_MOVED_DIVISOR: u32 = 8;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Upkeep {
     /// The monitor has been told that no map before this one is needed.
     trimmed_to: u64,
@@ -30,6 +30,10 @@ struct Status {
 }
 
 impl Upkeep {
+    pub(super) fn new(supervisor: &Supervisor) -> Upkeep {
+        Upkeep { trimmed_to: 0, admission: Admission::new(&supervisor.process.name) }
+    }
+
     pub(super) fn step(
         &mut self,
         supervisor: &Supervisor,
@@ -41,9 +45,11 @@ impl Upkeep {
         }
         let map = Map::read(session)?;
         reserve::keep(supervisor, session, &map)?;
-        // The supervisor that paused the pools may have died since.
-        self.admission.resume_pools(session)?;
-        history::settle(session)?;
+        // The supervisor that let a daemon join may have died since.
+        let view = self.admission.step(session, None)?;
+        let noted =
+            tallies::note(session, &view.map, &format!("{}/upkeep", supervisor.process.name));
+        history::settle(session).and(noted)?;
         let must_trim = map.epoch >= self.trimmed_to + MAPS_BETWEEN_TRIMS;
         let growth = map.pools.iter().find_map(|pool| Some((pool, next_growth(pool, &map)?)));
         if !must_trim && growth.is_none() || groups::check_all_copies(session).is_err() {

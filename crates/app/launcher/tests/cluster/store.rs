@@ -1,13 +1,13 @@
 //! The whole store, through S3.
 
+mod joining;
+
 use std::fs;
-use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, State};
 use contrail_settings::ATTESTED_COPIES_KEY;
-use contrail_testkit::open_bug;
 use rand::prelude::*;
 use reqwest::blocking::Client;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
@@ -93,7 +93,7 @@ impl Store {
         names.iter().for_each(|name| self.cluster.begin_start(name).unwrap());
     }
 
-    /// Returns once the daemons are admitted. They join when the flag `noup` is unset.
+    /// Returns once the daemons have started. They can join when the flag `noup` is unset.
     fn begin_start_without_joining(&self, names: &[&str]) {
         // Under `noup`, a false alarm about a running daemon would last.
         self.ceph("osd set", "key=nodown");
@@ -156,26 +156,6 @@ impl Store {
             other => Err(other),
         });
     }
-}
-
-/// A daemon that no supervisor has started. Dropping it kills it.
-struct Unsupervised(Child);
-
-impl Drop for Unsupervised {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-/// What starts the running process `pid` again.
-fn command_of(pid: u32) -> Command {
-    let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
-    let mut words = line.split_terminator('\0');
-    let mut command = Command::new(words.next().unwrap());
-    command.args(words).current_dir(fs::read_link(format!("/proc/{pid}/cwd")).unwrap());
-    command.stdout(Stdio::null()).stderr(Stdio::null());
-    command
 }
 
 fn content(number: u64) -> Vec<u8> {
@@ -270,27 +250,6 @@ fn an_old_disk_does_not_join_once_its_fellow_witnesses_have_died() {
     store.ceph("osd in", "ids=0,1,2,3,4");
     store.start_and_fill(&DISKS);
     store.check(0..OBJECTS);
-}
-
-/// A machine that is resumed from a snapshot of its memory has a daemon that joins unasked.
-#[test]
-fn a_daemon_that_joins_on_an_old_disk_without_a_start_undoes_no_write() {
-    open_bug("L51", "Status(404", || {
-        let store = Store::start();
-        let old = Snapshot::take(&store.cluster, "storage-0");
-        store.write_to_three_disks();
-        let mut resume = command_of(store.await_pid("storage-0"));
-        store.kill(&DISKS);
-        old.restore(&store.cluster, "storage-0");
-        let _resumed = Unsupervised(resume.spawn().unwrap());
-        store.ceph("osd in", "ids=0,1,2,3,4");
-        store.begin_start(&DISKS[3..]);
-        DISKS[3..].iter().for_each(|name| store.cluster.wait_until_ready(name).unwrap());
-        store.await_settled();
-        store.begin_start(&DISKS[1..3]);
-        DISKS[1..3].iter().for_each(|name| store.cluster.wait_until_ready(name).unwrap());
-        store.check(0..OBJECTS);
-    });
 }
 
 /// It waits for the others to hold its objects, so they must not wait for it.

@@ -1,0 +1,46 @@
+//! What supervisors note among the monitors' keys, which the rejoin guard protects.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::str::FromStr;
+
+use anyhow::Result;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+use super::Session;
+
+/// The keys that begin with this text. Each goes on with a name, and holds JSON.
+pub(super) struct Folder(pub &'static str);
+
+impl Folder {
+    pub(super) fn read<N, V>(&self, session: &Session) -> Result<BTreeMap<N, V>>
+    where
+        N: FromStr + Ord,
+        V: DeserializeOwned,
+    {
+        let request = json!({ "prefix": "config-key dump", "key": self.0 });
+        let values: BTreeMap<String, String> = session.query_with(request)?;
+        let entries = values.iter().filter_map(|(key, value)| {
+            Some((key.strip_prefix(self.0)?.parse().ok()?, serde_json::from_str(value).ok()?))
+        });
+        Ok(entries.collect())
+    }
+
+    pub(super) fn put(
+        &self,
+        session: &Session,
+        name: impl Display,
+        value: &impl Serialize,
+    ) -> Result<()> {
+        let (key, value) = (format!("{}{name}", self.0), serde_json::to_string(value)?);
+        let request = json!({ "prefix": "config-key set", "key": key, "val": value });
+        session.command(&request, "").map(drop)
+    }
+
+    pub(super) fn remove(&self, session: &Session, name: impl Display) -> Result<()> {
+        let request = json!({ "prefix": "config-key rm", "key": format!("{}{name}", self.0) });
+        session.command(&request, "").map(drop)
+    }
+}
