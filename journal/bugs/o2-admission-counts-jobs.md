@@ -12,7 +12,8 @@ Wide reads, which never were lookups, have such windows too. While the reads und
 
 **Cost.** While a node's window is full, cheap reads of the same shape are `busy` too, unless their user is far less greedy. A verdict can take 3 s. Orders and reports each have a new field.
 
-**Attempts that failed.** A guess alone admitted all of a first burst. A read of many parts counted only while it had a task on the judging node, so more were admitted than the window allowed, and some seeds waited 30% longer.
+**Attempts that failed.** A guess alone admitted all of a first burst. Reads that waited on until a place was free were accepted seconds late: `none_of_a_burst_is_accepted_late_once_the_first_have_proved_expensive`.
+ A read of many parts counted only while it had a task on the judging node, so more were admitted than the window allowed, and some seeds waited 30% longer.
 A window of 2 to 6 reads of one part for each core was a queue in itself: on real processes they waited over twice as long. The manifest cannot tell what a narrow read costs, and a least window of one read of many parts did not steady the waits.
 
 **What is left.** Inspections are only counted. A read of one part is not passed on to a node that has room.

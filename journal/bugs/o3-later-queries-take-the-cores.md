@@ -14,9 +14,11 @@ Refusing alone left the query 1.8 times as slow. Its replays had begun with all 
 **Cost.** A stream of narrow queries is up to twice as slow beside a wide one, and a flood of them is mostly refused. A narrow query may wait up to 2 s while a replay seals.
 
 **Attempts that failed.** Sealing before every preemption made a single narrow query 29% slower. Preempting the largest replay first did nothing, since that one had the lease.
+A smaller window while the query gives way gained it under a tenth, and refused a sixth of the narrow queries at a quarter of their full load.
 
 **What is left.** A `bulk` query and a link have only the ordinary floor, since such work is promised to give way to narrow queries.
 
 **Still open.** The queries that are admitted before any overload shows weigh too much beside a short one: 10 s become 13 to 14, where they became 21. And a stream that is too thin to be refused still takes up to half of the cores.
 `later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth` is expected to fail. It also wants five narrow queries answered meanwhile, as its neighbour does. Those and the wide one are 75 to 76 core-seconds, and the six cores have 74.8 in the time allowed.
-So whoever mends the rest must replace both tests.
+On real processes, in one round, a query of 5.4 s took 10.4 s beside three times the full load, and 15 s beside the full load.
+Whoever mends the rest must replace both tests.

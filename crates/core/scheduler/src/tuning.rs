@@ -165,7 +165,7 @@ pub(crate) const LIKELY_EXPENSIVE_FROM: f64 = 0.6;
 pub(crate) const WIDE_READ_LASTS_MIN: Duration = Duration::from_millis(250);
 /// In the count of reads that have lately been cheap, each tick weighs this much less than the next.
 pub(crate) const CHEAP_READS_DECAY: f64 = 0.9;
-/// A read has its verdict after this long, even if those before it have not shown what they cost.
+/// A read is admitted after this long, if those before it have still not shown what they cost.
 pub(crate) const VERDICT_WAITS_MAX: u64 = 30;
 /// An unused window returns to its first size after this long.
 pub(crate) const WINDOW_RESETS_AFTER: u64 = 50;

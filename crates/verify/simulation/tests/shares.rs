@@ -488,6 +488,18 @@ fn nor_does_that_of_wide_ones() {
 }
 
 #[test]
+fn none_of_a_burst_is_accepted_late_once_the_first_have_proved_expensive() {
+    let tally = check(6, |seed| {
+        let (mut cluster, nodes, narrow) = linked(seed, Sizes::default(), u64::MAX);
+        let wide = narrow.subject.whole_question(Policy::Data, Strategy::PruneThenForward);
+        cluster.pace.step = seconds(2);
+        nodes.iter().cycle().take(20).for_each(|&node| _ = cluster.submit(node, &wide));
+        cluster.finish(DEADLINE)
+    });
+    assert!(tally.longest("from submission to acknowledgement").unwrap() < TICK, "{tally}");
+}
+
+#[test]
 fn one_expensive_linked_query_does_not_keep_out_cheap_ones() {
     check(12, |seed| {
         let (mut cluster, nodes) = cluster(seed, 1, 1);

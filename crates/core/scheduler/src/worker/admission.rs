@@ -98,8 +98,7 @@ impl Worker {
         claim.is_admitted = has_place && !claim.awaits_verdict;
     }
 
-    /// Goes through the reads that await their verdict, the oldest first. One is refused once those before it
-    /// are expected to fill its window, and admitted once they could not do so.
+    /// Goes through the reads that await their verdict, the oldest first.
     pub(super) fn judge_reads(&mut self, context: &Context) {
         let open = self.reads_awaiting_verdict();
         let mut places = BTreeMap::new();
@@ -111,14 +110,10 @@ impl Worker {
             let session = self.sessions.get_mut(&session).expect("it is listed");
             let claim = session.jobs.get_mut(&id).expect("it is listed");
             let new = gate.place_of(id, claim, context);
-            let has_place = gate.admits(places, new, context.now);
-            let is_overdue = context.now.since(claim.since) >= VERDICT_WAITS_MAX;
-            // If the latest was not expensive, those in doubt may only be waiting for the store.
-            let is_trusted = is_overdue && new.expense < READ_COST_WEIGHT;
-            claim.is_admitted = has_place && (is_trusted || gate.is_sure_of_room(places, new));
-            if claim.is_admitted || !has_place || is_overdue {
-                (claim.awaits_verdict, claim.since, session.must_report) =
-                    (false, context.now, true);
+            let verdict = gate.judge_read(places, new, claim.since, context.now);
+            if let Some(is_admitted) = verdict {
+                (claim.is_admitted, claim.awaits_verdict) = (is_admitted, false);
+                (claim.since, session.must_report) = (context.now, true);
             }
             places.extend(claim.has_place().then_some(new));
         }
@@ -261,14 +256,34 @@ impl Gate {
         has_place
     }
 
-    /// Whether those like the read would leave it room, even if all that are in doubt were expensive. Each that has lately
-    /// been cheap vouches for one more, so a steady stream of cheap ones never waits.
-    fn is_sure_of_room(&self, places: &[Place], new: Place) -> bool {
+    /// `None` while the read had better wait for those like it to show their cost.
+    fn judge_read(
+        &mut self,
+        places: &[Place],
+        new: Place,
+        came_at: Tick,
+        now: Tick,
+    ) -> Option<bool> {
+        if !self.admits(places, new, now) {
+            return Some(false);
+        }
+        let has_seen_expense = now > came_at && new.expense >= READ_COST_WEIGHT;
+        let is_wary = has_seen_expense || !new.is_likely_cheap();
+        // Those that are in doubt for so long may only be waiting for the store.
+        let is_overdue = !is_wary && now.since(came_at) >= VERDICT_WAITS_MAX;
+        if is_overdue || self.is_sure_of_room(places, new, is_wary) {
+            return Some(true);
+        }
+        has_seen_expense.then_some(false)
+    }
+
+    /// Whether those like the read would leave it room: all of them if it `is_wary`, and else those that are in doubt.
+    /// Each that has lately been cheap vouches for one more, so a steady stream of cheap ones never waits.
+    fn is_sure_of_room(&self, places: &[Place], new: Place, is_wary: bool) -> bool {
         let Some(read) = new.read else { return true };
         let room = self.windows[window_of(read)].size + self.costs.recent_cheap(read);
         let equals = self.of_equals(places, new.user);
-        let counts =
-            |one: &&Place| one.read == new.read && (one.is_in_doubt || !new.is_likely_cheap());
+        let counts = |one: &&Place| one.read == new.read && (one.is_in_doubt || is_wary);
         equals.iter().filter(counts).count() < room
     }
 

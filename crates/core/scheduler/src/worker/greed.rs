@@ -76,7 +76,9 @@ impl Greed {
     /// It is the turn of whoever has been refused for longest, if that is long. Otherwise it is anybody's who has not just
     /// had a place, once one of `holders` has taken two in a row.
     pub(super) fn has_turn(&self, user: UserId, mut holders: impl Iterator<Item = UserId>) -> bool {
-        let refused = self.0.iter().filter_map(|(&user, habit)| Some((habit.refused?, user)));
+        // Among many users, some ask twice in a row by chance.
+        let persistent = self.0.iter().filter(|(_, habit)| habit.asks >= GREED_FACTOR);
+        let refused = persistent.filter_map(|(&user, habit)| Some((habit.refused?, user)));
         let starved = refused.filter(|([first, last], _)| last.since(*first) >= RETRIES_WITHIN);
         match starved.min_by_key(|&([first, _], user)| (first, user)) {
             Some((_, longest)) => longest == user,
