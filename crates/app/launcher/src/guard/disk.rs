@@ -46,6 +46,9 @@ pub(crate) struct Store {
     /// nothing, and does not count: by its generation it could outrank a whole log.
     #[serde(default)]
     pub counts_from: Position,
+    /// The other generations that the member left for this store's. A rival's number may be greater.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub replaces: BTreeSet<Number>,
 }
 
 /// What the guard writes down about a store, whose folder it names from the data folder.
@@ -131,7 +134,9 @@ impl Disk {
                 Err(error) => damage = Some(format!("{error:#}")),
             }
         }
-        match (logs.into_iter().max_by_key(|(log, _)| log.rank()), damage) {
+        let left = BTreeSet::from_iter(logs.iter().flat_map(|(_, store)| store.replaces.clone()));
+        let rank = |log: &Log| (!left.contains(&log.generation.number), log.rank());
+        match (logs.into_iter().max_by_key(|(log, _)| rank(log)), damage) {
             (Some((log, store)), _) => {
                 Contents { holding: Holding::Log(log), furthest: Some(store) }
             }
@@ -151,7 +156,10 @@ impl Disk {
         self.remove_all_but(&kept)?;
         let folder = self.folder.join(format!("{STORE_PREFIX}{:08x}", rand::random::<u32>()));
         create_private_folder(&folder)?;
-        Ok(Store { folder, generation: generation.clone(), counts_from: Position::default() })
+        let numbers = kept.iter().map(|store| store.generation.number);
+        let replaces = numbers.filter(|&number| number != generation.number).collect();
+        let (generation, counts_from) = (generation.clone(), Position::default());
+        Ok(Store { folder, generation, counts_from, replaces })
     }
 
     /// Must return before a daemon runs on `store`.

@@ -258,11 +258,13 @@ impl<'a, V: Voter> Guard<'a, V> {
         let process = &self.supervisor.process;
         let mut detail = obstacle.to_string();
         let (folder, name) = (process.config.folder.display(), &process.name);
-        if matches!(obstacle, rules::Obstacle::Rivals { .. }) {
-            detail += &format!(
-                ". If {name} took part in the last, this keeps its side's writes and gives up the \
-                 other's: contrail cluster accept-loss --dir {folder} {name}"
-            );
+        if let rules::Obstacle::Rivals { holders, .. } = obstacle {
+            if holders.contains(name) {
+                detail += &format!(
+                    ". If {name} took part in the last, this keeps its side's writes and gives up \
+                     the other's: contrail cluster accept-loss --dir {folder} {name}"
+                );
+            }
         } else if obstacle.operator_can_overrule() {
             detail += &format!(
                 ". If that cannot be mended, and you accept that the latest acknowledged writes \

@@ -42,6 +42,7 @@ for_both!(
     a_second_loss_outranks_the_first_whatever_the_clocks_say,
     only_an_operator_ranks_two_losses_that_knew_nothing_of_each_other,
     a_member_of_a_forgotten_loss_rejoins_a_majority_that_serves,
+    a_member_of_a_forgotten_loss_keeps_what_it_acknowledged_while_it_rejoined,
     a_loss_is_accepted_despite_a_kill_at_any_moment,
     only_an_operator_goes_on_after_most_disks_are_lost,
     disks_that_turn_up_again_need_no_decision,
@@ -321,6 +322,20 @@ fn a_member_of_a_forgotten_loss_rejoins_a_majority_that_serves(trio: &Trio) {
     trio.cluster.kill_all().unwrap();
     trio.start_all();
     assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
+}
+
+/// Its disk then holds a log of each loss, and the one that it left has the greater number.
+fn a_member_of_a_forgotten_loss_keeps_what_it_acknowledged_while_it_rejoined(trio: &Trio) {
+    let [first, second, third] = &trio.names;
+    write_after_two_losses(trio, || forget_generations(trio, second));
+    trio.cluster.begin_start_with_lagging_guard(third).unwrap();
+    await_detail(&trio.cluster, third, "in a quorum");
+    trio.cluster.kill(second).unwrap();
+    trio.write(FEW_WRITES..2 * FEW_WRITES);
+    trio.cluster.kill_all().unwrap();
+    wipe(&trio.cluster, first);
+    trio.start_all();
+    assert_eq!(trio.count(0..2 * FEW_WRITES), 2 * FEW_WRITES);
 }
 
 /// As when the member's whole machine is replaced.
