@@ -96,7 +96,7 @@ fn step(
         from: (kind != StepKind::Input).then(|| place(first, Some(first.pc), Some(first.pc))),
         to: next.map(|next| place(next, single.map(after), single)),
         repeats: (kind == StepKind::Loop).then(|| Repeats {
-            count: Big(fold.body.values().sum()),
+            count: Big(fold.moves()),
             last_instruction: Big(fold.last.0),
             last_time: Big(last_time.0),
             functions: busiest_functions(fold, symbols),

@@ -1,6 +1,6 @@
 //! A path of any length, kept short by folding its loops as it grows.
 
-use std::ops::RangeInclusive;
+use std::{cmp::Reverse, ops::RangeInclusive};
 
 use contrail_machine::{Address, InstructionCount};
 use rustc_hash::FxHashMap;
@@ -43,6 +43,8 @@ pub(crate) struct Fold {
     pub(crate) last: InstructionCount,
     /// How many of the moves each site made. It is empty for a single move.
     pub(crate) body: FxHashMap<Site, u64>,
+    /// The moves of the sites that `body` had no room for.
+    unlisted: u64,
 }
 
 /// An instruction with its caller, so that three uses of `memcpy` are not taken for a loop.
@@ -58,6 +60,8 @@ struct Rule {
 
 const MOST_STEPS: usize = 200;
 const STEPS_BETWEEN_FOLDINGS: usize = 8192;
+/// A path lies in the node's own process, and a guest can have millions of sites in each leg.
+const MOST_SITES: usize = 100_000;
 const RULES: [Rule; 2] = [Rule { rounds: 4, gap: 16 }, Rule { rounds: 8, gap: 256 }];
 /// These may hide part of the story, and are tried in turn only while there are too many steps.
 const HARSH_RULES: [Rule; 3] = [
@@ -69,13 +73,17 @@ const HARSH_RULES: [Rule; 3] = [
 impl Path {
     pub(crate) fn extend(&mut self, moves: impl IntoIterator<Item = Move>) {
         for first in moves {
-            self.push(Fold { first, last: first.instruction, body: FxHashMap::default() });
+            let (last, body) = (first.instruction, FxHashMap::default());
+            self.push(Fold { first, last, body, unlisted: 0 });
         }
     }
 
     pub(crate) fn append(&mut self, later: Path) {
         self.end = later.end;
         later.folds.into_iter().for_each(|fold| self.push(fold));
+        if self.sites_held() > 2 * MOST_SITES {
+            self.shorten();
+        }
     }
 
     pub(crate) fn into_folds(mut self) -> Vec<Fold> {
@@ -100,6 +108,13 @@ impl Path {
         if self.folds.len() > MOST_STEPS {
             self.merge(vec![MOST_STEPS / 2 - 1..=self.folds.len() - MOST_STEPS / 2 - 1]);
         }
+        if self.sites_held() > MOST_SITES {
+            self.folds.iter_mut().for_each(|fold| fold.keep_busiest(MOST_SITES / MOST_STEPS));
+        }
+    }
+
+    fn sites_held(&self) -> usize {
+        self.folds.iter().map(|fold| fold.body.len()).sum()
     }
 
     /// The indexes that each loop spans. Loops may overlap.
@@ -136,6 +151,10 @@ impl Path {
 }
 
 impl Fold {
+    pub(crate) fn moves(&self) -> u64 {
+        self.sites().map(|(_, count)| count).sum::<u64>() + self.unlisted
+    }
+
     /// The calls at the ends of a path have none, and so are never part of a loop.
     fn sites(&self) -> impl Iterator<Item = (Site, u64)> {
         let Move { pc, caller, role, .. } = self.first;
@@ -151,7 +170,16 @@ impl Fold {
         for (site, count) in next.sites() {
             *self.body.entry(site).or_default() += count;
         }
-        self.last = next.last;
+        (self.last, self.unlisted) = (next.last, self.unlisted + next.unlisted);
+    }
+
+    fn keep_busiest(&mut self, most: usize) {
+        if self.body.len() > most {
+            let mut sites = Vec::from_iter(std::mem::take(&mut self.body));
+            sites.sort_unstable_by_key(|&(site, count)| (Reverse(count), site));
+            self.unlisted += sites.drain(most..).map(|(_, count)| count).sum::<u64>();
+            self.body.extend(sites);
+        }
     }
 }
 
@@ -159,8 +187,7 @@ impl Fold {
 mod tests {
     use super::*;
 
-    /// The first `pc` of each step, and how many moves it has.
-    fn folded(pcs: impl IntoIterator<Item = u32>) -> Vec<(u32, u64)> {
+    fn path_through(pcs: impl IntoIterator<Item = u32>) -> Path {
         let mut path = Path::default();
         path.extend(pcs.into_iter().zip(0..).map(|(pc, instruction)| Move {
             instruction: InstructionCount(instruction),
@@ -170,8 +197,13 @@ mod tests {
             value: 0,
             role: Role::Data,
         }));
-        let tell = |fold: &Fold| (fold.first.pc.0, fold.sites().map(|site| site.1).sum());
-        path.into_folds().iter().map(tell).collect()
+        path
+    }
+
+    /// The first `pc` of each step, and how many moves it has.
+    fn folded(pcs: impl IntoIterator<Item = u32>) -> Vec<(u32, u64)> {
+        let tell = |fold: &Fold| (fold.first.pc.0, fold.moves());
+        path_through(pcs).into_folds().iter().map(tell).collect()
     }
 
     #[test]
@@ -186,5 +218,21 @@ mod tests {
         let steps = folded(0..20_000);
         assert_eq!((steps.len(), steps[98], steps[199]), (MOST_STEPS, (98, 1), (19_999, 1)));
         assert_eq!(steps.iter().map(|step| step.1).sum::<u64>(), 20_000);
+    }
+
+    /// A guest can have as many sites as it has instructions times calls.
+    #[test]
+    fn a_path_holds_only_so_many_sites_and_counts_every_move() {
+        const SITES_IN_A_LEG: u32 = 50_000;
+        let mut path = Path::default();
+        for first in (0..20).map(|leg| leg * SITES_IN_A_LEG) {
+            let mut leg = path_through(first..first + SITES_IN_A_LEG);
+            leg.shorten();
+            path.append(leg);
+            let held: usize = path.folds.iter().map(|fold| fold.body.len()).sum();
+            assert!(held <= 1 << 18, "it holds {held} sites");
+        }
+        let moves: u64 = path.into_folds().iter().map(Fold::moves).sum();
+        assert_eq!(moves, 20 * u64::from(SITES_IN_A_LEG));
     }
 }

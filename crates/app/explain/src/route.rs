@@ -3,7 +3,7 @@
 //! The graph says which locations hold the value at each cut, and which segment filled each of them.
 //! It does not say from which of the earlier ones. Where there is a choice, a replay of that segment does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use contrail_engine::{
     Admission, Failure, GraphState, Inspection, InspectionError, Leg, Route, Site, Stay,
@@ -32,8 +32,19 @@ pub(crate) enum Trail {
     Found(Vec<Leg>),
 }
 
+/// Asks from which of the `holders` at a segment's start each of the `targets` is derived.
+struct Search {
+    segment: usize,
+    holders: Vec<Location>,
+    /// `None` stands for the sink.
+    targets: Vec<Option<u32>>,
+}
+
 /// By a segment and a location that it fills, or `None` for the sink: where the value was at its start.
 type Origins = BTreeMap<(usize, Option<u32>), u32>;
+
+/// Each segment's search lists all the copies so far, and each task of a batch is sent all of it.
+const HOLDERS_PER_BATCH: usize = 1 << 20;
 
 impl Inspection for FindRoute {
     const NAME: &str = "find a route";
@@ -80,43 +91,61 @@ fn is_well_formed(spans: &[Span], stays: &[Stay]) -> bool {
     !spans.is_empty() && stays.iter().all(fits)
 }
 
-/// For all segments at once, though the trail may not need each: one after another would take far longer.
+/// For many segments at once, though the trail may not need each: one after another would take far longer.
 async fn find_origins(
     inquiry: &Inquiry<'_>,
     spans: &[Span],
     stays: &[Stay],
 ) -> Result<Origins, Error> {
-    let mut targets = BTreeMap::from([(spans.len() - 1, vec![None])]);
-    for stay in stays {
-        targets.entry(stay.filled_in).or_default().push(Some(stay.location));
-    }
-    // In the source's own segment, all comes from its call.
-    targets.remove(&0);
-    let (mut origins, mut open, mut requests) = (Origins::new(), Vec::new(), Vec::new());
-    for (segment, targets) in targets {
-        let holders = stays.iter().filter(|stay| holds_at_start(stay, segment));
-        match Vec::from_iter(holders.map(|stay| Location(stay.location))) {
-            only if only.len() == 1 => {
-                origins.extend(targets.into_iter().map(|target| ((segment, target), only[0].0)));
-            }
-            from => {
-                let to = targets.iter().map(|target| target.map(Location)).collect();
-                requests.push(FindOrigins {
-                    subject: inquiry.subject,
-                    span: spans[segment],
-                    from,
-                    to,
-                });
-                open.push((segment, targets));
-            }
+    let request = |search: &Search| FindOrigins {
+        subject: inquiry.subject,
+        span: spans[search.segment],
+        from: search.holders.clone(),
+        to: search.targets.iter().map(|target| target.map(Location)).collect(),
+    };
+    let (mut origins, mut searches) = (Origins::new(), searches(spans.len() - 1, stays));
+    while let Some(batch) = next_batch(&mut searches) {
+        let requests = batch.iter().filter(|search| search.holders.len() != 1).map(request);
+        let mut findings = inquiry.inspect(&Vec::from_iter(requests)).await?;
+        for Search { segment, holders, targets } in batch {
+            let found = match holders[..] {
+                [only] => vec![Some(only); targets.len()],
+                _ => findings.expect_next().await?,
+            };
+            let found = targets.into_iter().zip(found);
+            origins.extend(found.filter_map(|(to, origin)| Some(((segment, to), origin?.0))));
         }
     }
-    let mut findings = inquiry.inspect(&requests).await?;
-    for (segment, targets) in open {
-        let found = targets.into_iter().zip(findings.expect_next().await?);
-        origins.extend(found.filter_map(|(target, origin)| Some(((segment, target), origin?.0))));
-    }
     Ok(origins)
+}
+
+/// One for the sink's segment, which is `last`, and one for each that fills a location.
+fn searches(last: usize, stays: &[Stay]) -> impl Iterator<Item = Search> + use<> {
+    let mut by_segment = BTreeMap::from([(last, Vec::new())]);
+    stays.iter().for_each(|&stay| by_segment.entry(stay.filled_in).or_default().push(stay));
+    // The locations that hold the value, by the last segment at whose start they do.
+    let mut held = BTreeSet::<(usize, u32)>::new();
+    let all = by_segment.into_iter().map(move |(segment, filled)| {
+        held = held.split_off(&(segment, 0));
+        let holders = held.iter().map(|&(_, location)| Location(location)).collect();
+        held.extend(filled.iter().map(|stay| (stay.lasts_until, stay.location)));
+        let targets = filled.iter().map(|stay| Some(stay.location));
+        let targets = targets.chain((segment == last).then_some(None)).collect();
+        Search { segment, holders, targets }
+    });
+    // In the source's own segment, all comes from its call.
+    all.filter(|search| search.segment > 0)
+}
+
+fn next_batch(searches: &mut impl Iterator<Item = Search>) -> Option<Vec<Search>> {
+    let (mut batch, mut holders) = (Vec::new(), 0);
+    while holders < HOLDERS_PER_BATCH
+        && let Some(search) = searches.next()
+    {
+        holders += search.holders.len();
+        batch.push(search);
+    }
+    Some(batch).filter(|batch| !batch.is_empty())
 }
 
 /// `None` if the replays and the graph disagree.
@@ -138,4 +167,28 @@ fn walk_back(spans: &[Span], stays: &[Stay], origins: &Origins) -> Option<Vec<Le
 
 fn holds_at_start(stay: &Stay, segment: usize) -> bool {
     stay.filled_in < segment && segment <= stay.lasts_until
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_copies_that_last_through_many_segments_are_searched_in_batches() {
+        const COPIES: usize = 50_000;
+        const LAST: usize = 400;
+        let stay = |(location, filled_in)| Stay { location, filled_in, lasts_until: LAST };
+        let segments = std::iter::repeat_n(0, COPIES).chain(1..LAST);
+        let stays = Vec::from_iter((1000..).zip(segments).map(stay));
+        let (mut searches, mut searched) = (searches(LAST, &stays), 0);
+        while let Some(batch) = next_batch(&mut searches) {
+            let holders: usize = batch.iter().map(|search| search.holders.len()).sum();
+            assert!(holders * size_of::<Location>() <= 16 << 20, "a batch lists {holders}");
+            for Search { segment, holders, .. } in batch {
+                searched += 1;
+                assert_eq!((segment, holders.len()), (searched, COPIES + searched - 1));
+            }
+        }
+        assert_eq!(searched, LAST);
+    }
 }

@@ -1,6 +1,6 @@
 //! Asks the engine where the value is at each cut.
 
-use contrail_engine::{Leg, QueryId};
+use contrail_engine::{Failure, Leg, QueryId};
 use contrail_query::{Grain, Query, Range, Selector, Term};
 
 use crate::{Activity, Error, Inquiry, stage::Byte};
@@ -8,6 +8,8 @@ use crate::{Activity, Error, Inquiry, stage::Byte};
 /// A trail's legs fail to meet only if a worker was replaced while it was being found.
 const MOST_TRAILS: u32 = 3;
 const REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+/// A leg takes under 100 bytes, so this is over half a million. An executor is not trusted to stop.
+const TEXT_BYTES_MAX: usize = 64 << 20;
 
 /// From the source's leg to the sink's, or `None` if there is no flow.
 pub(crate) async fn legs(inquiry: &Inquiry<'_>) -> Result<Option<Vec<Leg>>, Error> {
@@ -48,7 +50,7 @@ async fn trail(inquiry: &Inquiry<'_>) -> Result<Vec<Leg>, Error> {
         match tokio::time::timeout(REPORT_INTERVAL, run.next()).await {
             Err(_) => report(Activity::FindingTrail(monitor.progress())),
             Ok(more) => match more? {
-                Some(more) => text.extend_from_slice(&more),
+                Some(more) => append(&mut text, &more)?,
                 None => break,
             },
         }
@@ -56,4 +58,25 @@ async fn trail(inquiry: &Inquiry<'_>) -> Result<Vec<Leg>, Error> {
     // Two attempts may choose different paths. Where their texts meet, a line can be no row at all.
     let text = String::from_utf8_lossy(&text);
     Ok(text.lines().filter_map(|line| Leg::from_row(&line.parse().ok()?)).collect())
+}
+
+fn append(text: &mut Vec<u8>, more: &[u8]) -> Result<(), Failure> {
+    if text.len() + more.len() > TEXT_BYTES_MAX {
+        let reason = format!("the value's trail takes over {} MiB", TEXT_BYTES_MAX >> 20);
+        return Err(Failure::OverBudget(reason));
+    }
+    text.extend_from_slice(more);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trail_that_does_not_end_is_over_budget() {
+        let (mut text, part) = (Vec::new(), vec![b'0'; 1 << 20]);
+        let outcome = (0..100).try_for_each(|_| append(&mut text, &part));
+        assert!(matches!(outcome, Err(Failure::OverBudget(_))) && text.len() == TEXT_BYTES_MAX);
+    }
 }
