@@ -18,6 +18,10 @@ use crate::{RUN_BYTES, RUNS_MAX, RowParser, TEXT_BYTES_MAX, excerpt, state};
 
 /// In a hash table, and again while all are sorted.
 const SUSPECT_BYTES: usize = 4 * size_of::<(u64, Evidence)>();
+/// A site in a hash table, its least table of suspects, and the line that it becomes.
+const SITE_BYTES: usize = 1024;
+/// A guest can have as many sites as it has instructions.
+const HELD_BYTES_MAX: u64 = (RUNS_MAX * RUN_BYTES) as u64;
 /// The longest excerpt, in hex, and what is said about it.
 const LISTED_BYTES: usize = 3 * excerpt::LISTED_BYTES_MAX as usize;
 
@@ -33,6 +37,8 @@ pub struct DecisionReader {
     /// For the suspects, and for the lines without any.
     limit: usize,
     sites: HashMap<Address, Site>,
+    /// At all the sites together.
+    suspects_held: usize,
     inputs: RunSet,
     text: TextState,
 }
@@ -101,6 +107,7 @@ impl DecisionReader {
             reply: call_at(Side::Outputs, InstructionCount(span.end.0.saturating_sub(1)))?,
             limit,
             sites: HashMap::new(),
+            suspects_held: 0,
             inputs: RunSet::default(),
             text: TextState::default(),
         })
@@ -125,6 +132,7 @@ impl DecisionReader {
         let site =
             self.sites.entry(pc).or_insert_with(|| Site { first: moment, ..Site::default() });
         site.decisions += 1;
+        self.suspects_held -= site.suspects.len();
         self.inputs.add(&row.sources);
 
         let request = self.request.map(|request| request.number.0);
@@ -146,21 +154,19 @@ impl DecisionReader {
             site.decisions_with_suspects[1] += 1;
             site.suspect([last].into_iter(), Evidence { is_remote: true, ..evidence }, self.limit);
         }
+        self.suspects_held += site.suspects.len();
     }
 
     /// About what it holds.
     pub fn memory_bytes(&self) -> u64 {
-        (self.inputs.runs_held() * RUN_BYTES + self.suspects_held() * SUSPECT_BYTES) as u64
+        let sites = self.sites.len() * SITE_BYTES + self.suspects_held * SUSPECT_BYTES;
+        (self.inputs.runs_held() * RUN_BYTES + sites) as u64
     }
 
     /// About the most that [`DecisionReader::finish`] adds to that.
     pub fn listing_bytes(&self) -> u64 {
         let inputs = self.sites.values().flat_map(|site| site.suspects.keys());
         (inputs.collect::<HashSet<_>>().len().min(self.limit) * LISTED_BYTES) as u64
-    }
-
-    fn suspects_held(&self) -> usize {
-        self.sites.values().map(|site| site.suspects.len()).sum()
     }
 
     /// Takes a row as text, and says whether it wants another.
@@ -174,7 +180,7 @@ impl DecisionReader {
         let row = Row { sink, sources };
         self.add(&row, pc_at(InstructionCount(sink))?);
         self.text.sources = row.sources;
-        Ok(self.inputs.runs_held() < RUNS_MAX && self.text.parser.bytes < TEXT_BYTES_MAX)
+        Ok(self.memory_bytes() < HELD_BYTES_MAX && self.text.parser.bytes < TEXT_BYTES_MAX)
     }
 
     /// Where the decisions so far were made.
@@ -340,4 +346,32 @@ fn holds(set: &[Range], member: Option<u64>) -> bool {
 
 fn count(set: &[Range]) -> u64 {
     set.iter().map(|run| run.last - run.first + 1).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::echo;
+
+    const SITES: u64 = 1 << 20;
+
+    /// Each decision is made at another place, and reads `inputs`.
+    fn sites_taken(inputs: &str, sites: u64) -> (u64, DecisionReader) {
+        let recording = echo([(1, "request".to_owned())]);
+        let mut reader = DecisionReader::new(&recording, Span::new(0, sites), 50).unwrap();
+        let pc_at = |moment: InstructionCount| Ok::<_, ()>(Address(4 * moment.0 as u32));
+        let mut add = |sink| reader.add_line(&format!("{sink}\t{inputs}"), pc_at).unwrap();
+        ((0..sites).take_while(|&sink| add(sink)).count() as u64, reader)
+    }
+
+    #[test]
+    fn a_view_is_cut_short_once_its_sites_fill_its_memory() {
+        for (inputs, count, sites) in [("0-49", 50, SITES / 8), ("0", 1, SITES)] {
+            let (taken, reader) = sites_taken(inputs, sites);
+            let least = size_of::<Site>() + count * size_of::<(u64, Evidence)>();
+            let held = taken * least as u64;
+            assert!(held <= crate::VIEW_BYTES_MAX, "{taken} sites take {held} bytes");
+            assert!(held <= reader.memory_bytes());
+        }
+    }
 }
