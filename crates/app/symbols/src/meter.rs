@@ -28,7 +28,7 @@ pub(super) struct Reader<'a> {
 const ALLOWANCE_BYTES: usize = 512 << 10;
 
 /// The largest built-in guest takes a small part of this.
-const TIME_LIMIT: Duration = Duration::from_secs(5);
+pub(super) const TIME_LIMIT: Duration = Duration::from_secs(5);
 
 impl Meter {
     pub(super) fn start() -> Meter {
