@@ -62,7 +62,12 @@ fn a_live_guest_that_falls_idle_is_saved_though_saves_have_thinned_out() {
 
 #[test]
 fn a_run_whose_manifest_is_full_is_stopped_with_all_of_it_saved() {
-    let limits = Limits { manifest_bytes: MANIFEST_RESERVE_BYTES + 20_000, exact_saves: 16 };
+    // Some of these fill it at a checkpoint that is saved anyway, and some at one that is not.
+    (20_000..21_000).step_by(100).for_each(fill_a_manifest);
+}
+
+fn fill_a_manifest(listed_bytes: u64) {
+    let limits = Limits { manifest_bytes: MANIFEST_RESERVE_BYTES + listed_bytes, exact_saves: 16 };
     let (store, mut given) = (Arc::new(InMemory::new()), 0);
     let mut traffic = Messages::new(std::iter::repeat_n(ping(), 9999).inspect(|_| given += 1));
     let (options, go_on) = (Options::checkpoint_every(45), &mut |_| ControlFlow::Continue(()));
@@ -75,6 +80,7 @@ fn a_run_whose_manifest_is_full_is_stopped_with_all_of_it_saved() {
     let saved = block_on(Recording::open(store)).unwrap();
     assert_eq!((saved.facts().inputs, saved.facts().end), (given, Ending::CutShort));
     saved.verify(std::num::NonZero::<usize>::MIN, &|_| ()).unwrap();
-    let manifest_bytes = saved.contents().encode().len();
-    assert!((17_000..21_000).contains(&manifest_bytes), "it has {manifest_bytes} bytes");
+    let manifest_bytes = saved.contents().encode().len() as u64;
+    let expected = listed_bytes - 3000..listed_bytes + 1000;
+    assert!(expected.contains(&manifest_bytes), "it has {manifest_bytes} bytes");
 }
