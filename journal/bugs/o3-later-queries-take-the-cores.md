@@ -13,7 +13,8 @@ Refusing alone left the query 1.8 times as slow. Its replays had begun with all 
 
 **Cost.** A stream of narrow queries is up to twice as slow beside a wide one, and a flood of them is mostly refused. A narrow query may wait up to 2 s while a replay seals.
 
-**Attempts that failed.** Sealing before every preemption made a single narrow query 29% slower. Preempting the largest replay first did nothing, since that one had the lease.
+**Attempts that failed.** With the same allowance for every size, one endless query had nine tenths of an overloaded cluster: `an_endless_query_is_no_reason_to_refuse_most_of_them`.
+Sealing before every preemption made a single narrow query 29% slower. Preempting the largest replay first did nothing, since that one had the lease.
 A smaller window while the query gives way gained it under a tenth, and refused a sixth of the narrow queries at a quarter of their full load.
 
 **What is left.** A `bulk` query and a link have only the ordinary floor, since such work is promised to give way to narrow queries.

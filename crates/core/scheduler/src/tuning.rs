@@ -82,8 +82,9 @@ pub(crate) const FLOOR_PART: f64 = 0.07;
 pub(crate) const OVERTAKEN_FLOOR_PART: f64 = 0.55;
 /// Under overload, later queries are admitted for only this part of the time of one that they would overtake.
 pub(crate) const LENT_PART: f64 = 0.1;
-/// They may be this far ahead of their part.
+/// They may be this far ahead of their part. Above this level, which begins at 32 s, that grows with the query's size.
 pub(crate) const LENT_AT_ONCE: f64 = 10.0;
+pub(crate) const LENT_AT_ONCE_LEVEL: u32 = 3;
 /// A lease on the floor takes new tasks until it has run for this long.
 pub(crate) const LEASE_LASTS: u64 = 20;
 /// It is revoked once one task has run for this long while others wait. Each revocation doubles that for the job.

@@ -285,6 +285,24 @@ fn they_slow_one_that_takes_a_minute_by_no_more_than_that() {
     });
 }
 
+/// The six cores could answer 120 narrow queries in that minute.
+#[test]
+fn an_endless_query_is_no_reason_to_refuse_most_of_them() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 2);
+        cluster.pace.best_luck = 1.0;
+        let mut endless = Asker::new(&mut cluster, 1, Strategy::Backward, seconds(100_000));
+        let endless = endless.ask(&mut cluster, nodes[0]);
+        let mut others = askers(&mut cluster, 4, 2, seconds(3));
+        cluster.run_for(TICK);
+        keep_asking(&mut cluster, &mut others, seconds(60), |_| false);
+        let answered = cluster.tally.count("queries answered");
+        assert!(answered >= 40, "only {answered} were answered");
+        cluster.cancel(endless);
+        cluster.finish(DEADLINE)
+    });
+}
+
 #[test]
 fn a_modest_user_is_served_beside_a_wide_query_and_a_flood_of_narrow_ones() {
     check(4, |seed| {

@@ -134,7 +134,7 @@ impl Worker {
 
     fn would_overtake(&self, new: &Claim) -> bool {
         let mut claims = self.sessions.values().flat_map(|session| &session.jobs);
-        claims.any(|(&id, claim)| claim.tier > new.tier && self.floor.owes(id))
+        claims.any(|(&id, claim)| claim.tier > new.tier && self.floor.owes(id, claim.tier.1))
     }
 
     fn reads_awaiting_verdict(&self) -> Vec<(SessionId, JobId)> {

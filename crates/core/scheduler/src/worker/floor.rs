@@ -24,9 +24,9 @@ use crate::{
     Class, JobId, TaskId, UserId,
     peer::Context,
     tuning::{
-        FIRST_OVERDUE_LIMIT, FLOOR_PART, LEASE_LASTS, LENT_AT_ONCE, LENT_PART, NEGLECTED_AFTER,
-        OVERTAKEN_FLOOR_PART, OVERTAKING_REMEMBERED, REVOKED_PAUSE_FACTOR, STARVED_AFTER,
-        floor_weight,
+        FIRST_OVERDUE_LIMIT, FLOOR_PART, LEASE_LASTS, LENT_AT_ONCE, LENT_AT_ONCE_LEVEL, LENT_PART,
+        LEVEL_FACTOR, NEGLECTED_AFTER, OVERTAKEN_FLOOR_PART, OVERTAKING_REMEMBERED,
+        REVOKED_PAUSE_FACTOR, STARVED_AFTER, floor_weight,
     },
     units::Tick,
 };
@@ -102,9 +102,12 @@ impl Floor {
         self.waits.get(&job).is_some_and(|wait| wait.lent > 0.0)
     }
 
-    /// Whether later queries have had more than their part of the job's time.
-    pub(super) fn owes(&self, job: JobId) -> bool {
-        self.waits.get(&job).is_some_and(|wait| wait.lent > LENT_AT_ONCE)
+    /// Whether later queries have had more than their part of the time of a job of this level. A larger job lends more
+    /// in advance, so an endless one keeps nobody out.
+    pub(super) fn owes(&self, job: JobId, level: u32) -> bool {
+        let advance = LENT_AT_ONCE
+            * (LEVEL_FACTOR as f64).powf(level.saturating_sub(LENT_AT_ONCE_LEVEL).into());
+        self.waits.get(&job).is_some_and(|wait| wait.lent > advance)
     }
 
     /// Whether some job is passed over, or has been so lately that it is likely to be again.
@@ -402,7 +405,7 @@ impl Worker {
     /// kill it or a fellow. So it seals, and its tail starts with less.
     fn shrink_overtaken_replays(&mut self, context: &mut Context) {
         let cut_of = |&(priority, id): &(Priority, TaskId)| {
-            let entry = self.tasks.get(&id).filter(|_| self.floor.owes(priority.job()))?;
+            let entry = self.tasks.get(&id).filter(|_| self.floor.owes(priority.job(), 0))?;
             let is_large =
                 entry.memory_bytes > self.pool.size_for(&entry.task, priority.class, true);
             Some((id, entry.worthwhile_cut().filter(|_| is_large)?))
