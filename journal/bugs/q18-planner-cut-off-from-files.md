@@ -8,9 +8,12 @@
 
 **Tests.** `losses.rs` `a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans` and `storms_that_once_stood_still_end`.
 
-**Cost.** The seed is still slow: its summaries fit seven nodes badly, and it ends at about 810 s of its 900. A query whose coordinator can fetch no file still ends on that node alone.
+**Cost.** The seed is still slow: its summaries fit seven nodes badly, and it ends at about 750 s of its 900. A query whose coordinator can fetch no file still ends on that node alone.
 
-**Still open.** About one seed in a thousand still misses the 900 s: 91000161, 93001034 and 93001288, for instance. Each of those has one node, several wide queries, and room for 40 of some 3,000 instructions.
+**Still open.** 8 of 4,800 seeds still missed the 900 s. Five of them, such as 91000161, have one node, several wide queries, and room for 40 of some 3,000 instructions.
 Nothing stands still in them. One query has the room at a time ([Q20](q20-other-stalls.md)), but each of its passes is at least 75 replays, which each take 0.8 s to restore and seal, and about as long in short tasks.
 So on one core six such passes fill the deadline. `room.rs` `nor_on_a_lone_core_with_next_to_no_room` is expected to fail.
-Longer epochs on fewer cores were tried: of those three seeds one then ended, at 868 s, so that was not kept. A forward replay that goes on as room is freed would spare the restores, and was not tried.
+On several nodes, as in 94001455, the second pass crawls through the many short epochs that the first has left.
+Longer epochs on fewer cores were tried: of three such seeds one then ended, at 868 s, so that was not kept. A forward replay that goes on as room is freed would spare the restores, and was not tried.
+In 94000332 an earlier job that has sunk has the core, while a later one keeps its place on the disk. Letting a place count only against later jobs ended that seed at 864 s,
+but then 31001303 and 9500123 missed the deadline, so that was not kept either.
