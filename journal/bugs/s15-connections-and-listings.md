@@ -8,7 +8,8 @@ Chunks of a few bytes took the store's space without making their user large.
 
 - `cluster/node/src/http/server.rs` stops reading a connection once 32 KiB have arrived while a body on it waits for its handler. Every request on a user's connection takes a place in a fair pool until its last byte has left.
 - `MemoryPlan` sets aside what all connections can hold: their buffers, which are now limited for TLS and HTTP/1.1 too, their unpaid bytes and their requests. A request with a long head counts as several.
-  It also has the names of chunks, and the compressed copies of borrowed parts, for which a node's writers now share 32 MiB.
+  HTTP/2 never gives back what it took for a burst of streams: an idle connection that had carried 1,000 at once kept 1 MiB. So a connection pays for its greatest width until it closes.
+  The plan also has the names of chunks, and the compressed copies of borrowed parts, for which a node's writers now share 32 MiB.
 - `Gateways::list` reads a page at a time. `cluster/catalog/src/listing.rs` uses chunks and tombstones as they arrive, and keeps at most 32,768 names of chunks. A folder is emptied in the same way.
 - An object counts as at least 8 KiB, for its user's part of a filling store and for the pacing of writes.
 - The block of the index that dates an upload is read within planning's 32 MiB. This has no test of its own.

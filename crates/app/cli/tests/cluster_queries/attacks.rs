@@ -131,8 +131,8 @@ async fn a_new_query_that_finds_no_room_is_busy_and_a_repeat_is_not(arena: &Aren
     let (attacker, query) = (arena.attacker(0, "chuck").await, echo(1).0);
     attacker.client.submit_once(&arena.recording, &query, "saved").await.unwrap();
     let mut stuck = FuturesUnordered::new();
-    for _ in 0..8 {
-        let connection = arena.attacker(0, "chuck").await;
+    // Issuing a token takes a slot too. A refusal meanwhile would not show that his share is full.
+    for connection in join_all((0..8).map(|_| arena.attacker(0, "chuck"))).await {
         stuck.extend((0..32).map(|_| tokio::spawn(connection.stuck_query("new").send())));
     }
     let refusal = within_limit("a refusal", stuck.next()).await.unwrap().unwrap().unwrap();

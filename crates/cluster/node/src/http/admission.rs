@@ -31,7 +31,7 @@ const SMALL_BODY_BYTES: u64 = 64 << 10;
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 const RIGHTS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// All strangers share as one user, whose name no token can have.
-const STRANGERS: &str = "all strangers";
+pub(super) const STRANGERS: &str = "all strangers";
 
 /// What a request may use. Each request carries it as an extension.
 #[derive(Clone, Debug)]

@@ -1,5 +1,6 @@
 //! Accepts connections, speaks HTTP/1.1 or HTTP/2 on them, and bounds what each may cost.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
@@ -26,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
+use super::admission::STRANGERS;
 use super::delivery;
 use crate::quota::{CONNECTIONS, FairPool, Permit};
 
@@ -49,12 +51,19 @@ const BUFFER_BYTES_MAX: usize = 32 << 10;
 const CONNECTION_BYTES: usize = 4 * BUFFER_BYTES_MAX;
 /// What all connections together can hold that no pool of memory has paid for.
 pub(crate) const CONNECTIONS_BYTES_MAX: u64 = {
-    let requests = STRANGER_REQUESTS_MAX * OPEN_REQUEST_BYTES;
+    let requests = STRANGER_REQUESTS_MAX * OPEN_REQUEST_BYTES
+        + (STRANGER_FREE_STREAMS - FREE_STREAMS) * KEPT_BYTES_PER_STREAM;
     (STRANGERS_MAX * (CONNECTION_BYTES + STRANGER_BYTES_MAX + requests)) as u64
         + CONNECTIONS * (CONNECTION_BYTES + UNPAID_BYTES_MAX) as u64
         + OPEN_REQUESTS_MAX * OPEN_REQUEST_BYTES as u64
 };
 const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
+/// HTTP/2 keeps this much for each stream that a connection has ever had at once, until it closes.
+const KEPT_BYTES_PER_STREAM: usize = 1 << 10;
+/// [`CONNECTION_BYTES`] covers so many. A wider connection pays with places for open requests.
+const FREE_STREAMS: usize = 32;
+/// All that a stranger may ask, which may be counted twice. So other strangers cannot have it closed.
+const STRANGER_FREE_STREAMS: usize = 2 * STRANGER_REQUESTS_MAX;
 /// Ends the long requests of a client that has vanished.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 const HEADER_BYTES_MAX: usize = 16 << 10;
@@ -75,6 +84,8 @@ pub(super) struct Connection {
     /// All connections share it.
     open_requests: FairPool,
     paused_reader: AtomicWaker,
+    /// Each place has a clone.
+    places: Arc<()>,
 }
 
 #[derive(Debug)]
@@ -84,6 +95,12 @@ struct ConnectionState {
     unasked_bodies: usize,
     /// Read since the client last was a user with no unasked body.
     unpaid_bytes: usize,
+    /// Requests that may still have their streams, though their places have been given back.
+    recent_requests: usize,
+    is_write_blocked: bool,
+    /// The most streams that it can have had at once, and the payment for those.
+    width: usize,
+    width_payment: Option<Permit>,
 }
 
 /// Whose share the connection counts against.
@@ -178,7 +195,7 @@ async fn speak_http(
         .max_header_list_size(HEADER_BYTES_MAX as u32)
         .initial_stream_window_size(4 << 20)
         .initial_connection_window_size(16 << 20);
-    let drain = connection.drain.clone();
+    let (drain, polled) = (connection.drain.clone(), connection.clone());
     let service = service_fn(move |request: Request<Incoming>| {
         let request = request.map(|frames| MeteredBody::new(frames, &connection));
         // Here, and not in the request's task, so that refused requests do not wait for a thread.
@@ -186,7 +203,12 @@ async fn speak_http(
         connection.clone().respond(router.clone(), placed)
     });
     let mut exchange = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    if let Some(outcome) = drain.run_until_cancelled(exchange.as_mut()).await {
+    let serve = poll_fn(|context| {
+        let poll = exchange.as_mut().poll(context);
+        polled.state.lock().unwrap().end_turn();
+        poll
+    });
+    if let Some(outcome) = drain.run_until_cancelled(serve).await {
         return outcome;
     }
     exchange.as_mut().graceful_shutdown();
@@ -208,10 +230,15 @@ impl Connection {
                 active_at: Instant::now(),
                 unasked_bodies: 0,
                 unpaid_bytes: 0,
+                recent_requests: 0,
+                is_write_blocked: false,
+                width: FREE_STREAMS,
+                width_payment: None,
             }),
             stranger_requests: Arc::new(Semaphore::new(STRANGER_REQUESTS_MAX)),
             open_requests,
             paused_reader: AtomicWaker::new(),
+            places: Arc::default(),
         })
     }
 
@@ -223,6 +250,7 @@ impl Connection {
                 Client::User { name: user.into(), _slot: connections.try_take(user, 1)? };
             state.unpaid_bytes = 0;
             self.paused_reader.wake();
+            self.pay_for_width(&mut state)?;
         }
         Ok(())
     }
@@ -254,14 +282,35 @@ impl Connection {
     }
 
     fn take_place(&self, weight: u32) -> Result<Place, BoxError> {
-        Ok(match &self.state.lock().unwrap().client {
+        let state = &mut *self.state.lock().unwrap();
+        state.recent_requests += 1;
+        let streams = Arc::strong_count(&self.places) - 1 + state.recent_requests;
+        if streams > state.width && state.width < STREAMS_PER_CONNECTION_MAX as usize {
+            state.width = streams.next_power_of_two().min(STREAMS_PER_CONNECTION_MAX as usize);
+            self.pay_for_width(state)?;
+        }
+        let place: Place = match &state.client {
             Client::Stranger { .. } => {
                 Box::new(self.stranger_requests.clone().try_acquire_many_owned(weight)?)
             }
             Client::User { name, .. } => {
                 Box::new(self.open_requests.try_take(name, weight.into())?)
             }
-        })
+        };
+        Ok(Box::new((place, self.places.clone())))
+    }
+
+    /// If that is refused, only closing the connection gives the memory back.
+    fn pay_for_width(&self, state: &mut ConnectionState) -> Result<(), ApiError> {
+        let (payer, free) = match &state.client {
+            Client::Stranger { .. } => (STRANGERS, STRANGER_FREE_STREAMS),
+            Client::User { name, .. } => (name.as_str(), FREE_STREAMS),
+        };
+        let places = state.width.saturating_sub(free) * KEPT_BYTES_PER_STREAM / OPEN_REQUEST_BYTES;
+        state.width_payment = None;
+        let payment = self.open_requests.try_take(payer, places as u64);
+        state.width_payment = Some(payment.inspect_err(|_| self.close.cancel())?);
+        Ok(())
     }
 
     /// Returns when a stranger has had its time, or a user has long sent no request.
@@ -295,6 +344,13 @@ fn weight<B>(request: &Request<B>) -> u32 {
 }
 
 impl ConnectionState {
+    /// Every request that has been read is accepted by now, and every response written if it could be.
+    fn end_turn(&mut self) {
+        if !self.is_write_blocked {
+            self.recent_requests = 0;
+        }
+    }
+
     fn has_read_enough(&self) -> bool {
         match self.client {
             Client::Stranger { .. } => self.unpaid_bytes > STRANGER_BYTES_MAX,
@@ -371,7 +427,9 @@ impl AsyncWrite for MeteredSocket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        let poll = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.connection.state.lock().unwrap().is_write_blocked = poll.is_pending();
+        poll
     }
 
     fn poll_write_vectored(
@@ -379,7 +437,9 @@ impl AsyncWrite for MeteredSocket {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let poll = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.connection.state.lock().unwrap().is_write_blocked = poll.is_pending();
+        poll
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -40,6 +40,27 @@ fn the_plan_has_room_for_what_connections_hold_unpaid() {
 }
 
 #[tokio::test]
+async fn a_connection_pays_for_the_most_streams_that_it_has_had_until_it_closes() {
+    const STREAMS: usize = 1000;
+    let all_there = Arc::new(tokio::sync::Barrier::new(STREAMS));
+    let meet = move || async move { _ = all_there.wait().await };
+    let url = start(Router::new().route("/", get(meet))).await;
+    let mut idle = Vec::new();
+    loop {
+        let client = connect(&url, "eve").await;
+        let burst = FuturesUnordered::from_iter((0..STREAMS).map(|_| client.get(&url).send()));
+        if timeout(PATIENCE, burst.any(async |reply| reply.is_err())).await.unwrap() {
+            break;
+        }
+        idle.push(client);
+        let kept_bytes = idle.len() * STREAMS * KEPT_BYTES_PER_STREAM;
+        assert!(kept_bytes < OPEN_REQUESTS_MAX as usize * OPEN_REQUEST_BYTES, "all were taken");
+    }
+    assert!(!idle.is_empty());
+    connect(&url, "ann").await;
+}
+
+#[tokio::test]
 async fn requests_with_long_heads_count_as_several() {
     let url = start(Router::new().route("/", get(std::future::pending::<()>))).await;
     let (mut stuck, long) = (FuturesUnordered::new(), "x".repeat(15_000));
