@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use contrail_etcd::MEMBERS_PREFIX;
 use contrail_settings::{Fullness, SPACE_REPORTS_PREFIX, Space, SpaceReport};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
@@ -29,9 +30,12 @@ const READING_LIFETIME: Duration = Duration::from_millis(500);
 const READING_TIMEOUT: Duration = Duration::from_millis(300);
 /// From a write until the reports show it.
 const REPORT_LAG: Duration = Duration::from_secs(3);
-/// Within the lag, one node writes at most this part of the room that is left. So eight nodes can
-/// write as fast as they are allowed, and the store still stays short of Ceph's own limit.
-const UNREPORTED_PART_OF_ROOM: f64 = 1.0 / 8.0;
+/// Within the lag, each node writes at most its part of the room that is left. So all can write as
+/// fast as they are allowed, and the store still stays short of Ceph's own limit. A few nodes leave
+/// some parts unused.
+const PARTS_OF_ROOM_MIN: i64 = 8;
+/// Counting the nodes takes etcd longer the more there are.
+const NODE_COUNT_LIFETIME: Duration = Duration::from_secs(10);
 const CEPH_FULL_RATIO: f64 = 0.95;
 const PACING_PAUSE: Duration = Duration::from_millis(100);
 /// A user who holds more than this part of the store is large.
@@ -45,6 +49,7 @@ const USERS_CACHED_MAX: u64 = 1024;
 #[derive(Debug)]
 pub(crate) struct SpaceTracker {
     reading: Mutex<Option<(Instant, Option<Space>)>>,
+    node_count: Mutex<Option<(Instant, i64)>>,
     /// The times and sizes of this node's writes within [`REPORT_LAG`].
     unreported: Mutex<VecDeque<(Instant, u64)>>,
     bytes_by_user: moka::future::Cache<String, u64>,
@@ -73,6 +78,7 @@ impl SpaceTracker {
         let users = moka::future::Cache::builder().max_capacity(USERS_CACHED_MAX);
         SpaceTracker {
             reading: Mutex::default(),
+            node_count: Mutex::default(),
             unreported: Mutex::default(),
             bytes_by_user: users.time_to_live(READING_LIFETIME).build(),
         }
@@ -81,10 +87,11 @@ impl SpaceTracker {
     /// False if the write must wait until the reports show this node's earlier ones.
     fn try_write(&self, space: Space, bytes: u64) -> bool {
         let room = (CEPH_FULL_RATIO - space.used_ratio) * space.capacity_bytes as f64;
+        let nodes = self.node_count.lock().expect("no holder panics").map_or(0, |(_, nodes)| nodes);
         let mut unreported = self.unreported.lock().expect("no holder panics");
         while unreported.pop_front_if(|(time, _)| time.elapsed() > REPORT_LAG).is_some() {}
         let total = bytes + unreported.iter().map(|(_, bytes)| bytes).sum::<u64>();
-        if !unreported.is_empty() && total as f64 > room * UNREPORTED_PART_OF_ROOM {
+        if !unreported.is_empty() && total as f64 > room / nodes.max(PARTS_OF_ROOM_MIN) as f64 {
             return false;
         }
         unreported.push_back((Instant::now(), bytes));
@@ -132,7 +139,20 @@ impl Catalog {
         let found = self.etcd.list(SPACE_REPORTS_PREFIX).await?;
         let reports: Vec<SpaceReport> =
             found.iter().filter_map(|each| serde_json::from_slice(each.value()).ok()).collect();
+        if !reports.is_empty() {
+            self.count_nodes().await?;
+        }
         Ok(Space::of(&reports))
+    }
+
+    async fn count_nodes(&self) -> Result<(), Error> {
+        let count = || self.space.node_count.lock().expect("no holder panics");
+        if count().is_none_or(|(time, _)| time.elapsed() > NODE_COUNT_LIFETIME) {
+            let options = contrail_etcd::GetOptions::new().with_prefix().with_count_only();
+            let nodes = self.etcd.range(MEMBERS_PREFIX, options).await?.count();
+            *count() = Some((Instant::now(), nodes));
+        }
+        Ok(())
     }
 
     pub(crate) async fn admit_write(&self, purpose: &Purpose, bytes: u64) -> Result<(), Error> {

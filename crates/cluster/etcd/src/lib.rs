@@ -23,6 +23,8 @@ pub use failover::HEDGE_AFTER;
 use failover::Members;
 pub use lease::Lease;
 
+/// Each node has one key under this, held by a lease.
+pub const MEMBERS_PREFIX: &str = "/contrail/members/";
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_secs(6);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);

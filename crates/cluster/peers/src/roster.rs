@@ -10,7 +10,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use contrail_api::NodeView;
-use contrail_etcd::{Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, Txn, TxnOp, reads};
+use contrail_etcd::{
+    Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, MEMBERS_PREFIX, Txn, TxnOp, reads,
+};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -19,7 +21,6 @@ use tokio::time::sleep;
 
 use crate::{Peer, PeerId};
 
-const PREFIX: &str = "/contrail/members/";
 const LEASE_LIFE: Duration = Duration::from_secs(10);
 /// A node that etcd has not answered for this long is not ready.
 const READY_SILENCE_MAX: Duration = Duration::from_secs(6);
@@ -157,7 +158,7 @@ impl Roster {
 
     /// Reads the whole list, which only an operator has a use for.
     pub async fn everyone(&self) -> Result<Vec<Member>, Error> {
-        Ok(self.etcd.list(PREFIX).await?.iter().filter_map(member).collect())
+        Ok(self.etcd.list(MEMBERS_PREFIX).await?.iter().filter_map(member).collect())
     }
 
     /// Those of a few processes that are not on the list.
@@ -235,7 +236,7 @@ impl Roster {
         let lease = Arc::new(Lease::hold(&self.etcd, LEASE_LIFE).await?);
         let value = serde_json::to_vec(&self.me).expect("a member is JSON");
         let put = TxnOp::put(key(me.id), value, lease.attach());
-        let namesakes = get_prefix(format!("{PREFIX}{:04x}", me.id.name_hash()));
+        let namesakes = get_prefix(format!("{MEMBERS_PREFIX}{:04x}", me.id.name_hash()));
         let response = self.etcd.txn(Txn::new().and_then([put, namesakes])).await?;
         for Member { peer, .. } in reads(&response).iter().flatten().filter_map(member) {
             if peer.address == me.address && peer.id != me.id {
@@ -250,7 +251,7 @@ impl Roster {
     async fn follow_place(&self) {
         let ahead = GetOptions::new().with_range(key(self.me.peer.id)).with_count_only();
         loop {
-            if let Ok(response) = self.etcd.range(PREFIX, ahead.clone()).await {
+            if let Ok(response) = self.etcd.range(MEMBERS_PREFIX, ahead.clone()).await {
                 *self.place.lock().unwrap() = Some(response.count() as usize);
             }
             let pause = PLACE_CHECK_PAUSE_PER_MEMBER * self.place().unwrap_or(0) as u32;
@@ -266,10 +267,11 @@ impl Roster {
         }
         let gets = match stale.len() {
             0 => return Ok(()),
-            1..=BUCKETS_PER_READ_MAX => {
-                stale.iter().map(|number| get_prefix(format!("{PREFIX}{number:02x}"))).collect()
-            }
-            _ => vec![get_prefix(PREFIX.into())],
+            1..=BUCKETS_PER_READ_MAX => stale
+                .iter()
+                .map(|number| get_prefix(format!("{MEMBERS_PREFIX}{number:02x}")))
+                .collect(),
+            _ => vec![get_prefix(MEMBERS_PREFIX.into())],
         };
         let read_at = Instant::now();
         let entries = reads(&self.etcd.txn(Txn::new().and_then(gets)).await?);
@@ -304,7 +306,7 @@ impl Roster {
 }
 
 fn key(id: PeerId) -> String {
-    format!("{PREFIX}{id}")
+    format!("{MEMBERS_PREFIX}{id}")
 }
 
 fn get_prefix(prefix: String) -> TxnOp {

@@ -1,9 +1,9 @@
 //! A store that fills up, with its reports written by the test.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use contrail_catalog::Error;
-use contrail_etcd::{Txn, TxnOp};
+use contrail_etcd::{MEMBERS_PREFIX, Txn, TxnOp};
 use contrail_recording::ChunkHash;
 use contrail_settings::{SPACE_REPORTS_PREFIX, SpaceReport};
 use contrail_store::is_full;
@@ -100,4 +100,18 @@ async fn one_eviction_holds_only_so_many_names_and_takes_the_oldest() {
     let left: Vec<String> = left.try_collect().await.unwrap();
     assert!((OBJECTS / 2..OBJECTS).contains(&left.len()), "{} are left", left.len());
     assert!(left[0] == "00000" && !left.contains(&(OBJECTS - 1).to_string()));
+}
+
+/// Were all 64 to write two such objects before the next report, they would fill the store.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_among_many_writes_only_its_part_of_the_room_before_the_reports_show_it() {
+    let fixture = Fixture::start().await;
+    let join = |node| TxnOp::put(format!("{MEMBERS_PREFIX}{node}"), "", None);
+    fixture.etcd.txn(Txn::new().and_then(Vec::from_iter((0..64).map(join)))).await.unwrap();
+    report(&fixture, 50).await;
+    let (answers, began) = (fixture.catalog.answer_store(), Instant::now());
+    for name in ["first", "second"] {
+        answers.put(&name.into(), vec![0; 500_000].into()).await.unwrap();
+    }
+    assert!(began.elapsed() >= Duration::from_secs(3));
 }
