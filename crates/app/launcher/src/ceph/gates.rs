@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::Session;
 use super::keys::Folder;
-use super::map::Map;
+use super::map::{Map, StorageDaemon};
 
 pub(super) const CLOSED: &str = "noup";
 pub(super) const HELD_UP: &str = "nodown";
@@ -34,6 +34,11 @@ pub(super) fn read(session: &Session) -> Result<BTreeMap<i32, Gate>> {
 
 pub(super) fn describe(session: &Session, id: i32, gate: Gate) -> Result<()> {
     GATES.put(session, id, &gate)
+}
+
+/// The epoch since which a daemon that is up has run. `gates` must have been read after the map.
+pub(super) fn runs_since(daemon: &StorageDaemon, gates: &BTreeMap<i32, Gate>) -> u64 {
+    gates.get(&daemon.id).and_then(|gate| gate.intact_since).unwrap_or(daemon.up_from)
 }
 
 /// The daemons that have joined, and could do so again.

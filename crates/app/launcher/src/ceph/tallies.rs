@@ -12,9 +12,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::Session;
 use super::keys::Folder;
 use super::map::{Map, StorageDaemon};
+use super::{Session, gates};
 
 /// Each monitor's supervisor has a key of its own, so a slow one overwrites no newer note.
 const TALLIES: Folder = Folder("contrail/storage/tallies/");
@@ -79,12 +79,13 @@ pub(super) fn ask_all<'a>(
 /// Notes the tally of every daemon that is up, under a `key` that nobody else writes. It fails if
 /// one is silent or has gone back.
 pub(super) fn note(session: &Session, map: &Map, key: &str) -> Result<()> {
-    let before = Noted::read(session)?;
+    let (before, gates) = (Noted::read(session)?, gates::read(session)?);
     let mut after = before.0.clone();
-    for (&StorageDaemon { id, up_from, .. }, writes) in ask_all(session, map, |_| ANSWER_LIMIT) {
+    for (daemon, writes) in ask_all(session, map, |_| ANSWER_LIMIT) {
+        let (id, since) = (daemon.id, gates::runs_since(daemon, &gates));
         let writes = writes.with_context(|| format!("osd.{id} does not answer"))?;
-        ensure!(!before.has_forgotten(id, up_from, writes), "osd.{id} has forgotten writes");
-        let tally = Tally { up_from, writes };
+        ensure!(!before.has_forgotten(id, since, writes), "osd.{id} has forgotten writes");
+        let tally = Tally { up_from: daemon.up_from, writes };
         after.entry(id).and_modify(|old| *old = tally.max(*old)).or_insert(tally);
     }
     if after == before.0 { Ok(()) } else { TALLIES.put(session, key, &after) }

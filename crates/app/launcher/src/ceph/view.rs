@@ -45,19 +45,20 @@ pub(super) struct View {
 impl Probes {
     pub(super) fn take(session: &Session) -> Result<Probes> {
         let (noted, mut map) = (Noted::read(session)?, Map::read(session)?);
-        let announced = announcements::read(session, &map)?;
+        let (announced, gates) = (announcements::read(session, &map)?, gates::read(session)?);
         map.daemons.retain(|daemon| !announced.contains_key(&daemon.id));
         let limit = |daemon: &StorageDaemon| match daemon.has(HELD_UP) {
             true => HELD_UP_PROBE_LIMIT,
             false => PROBE_LIMIT,
         };
         let mut faults = BTreeMap::new();
-        for (&StorageDaemon { id, up_from, .. }, writes) in tallies::ask_all(session, &map, limit) {
-            let has_forgotten = |writes| noted.has_forgotten(id, up_from, writes);
+        for (daemon, writes) in tallies::ask_all(session, &map, limit) {
+            let since = gates::runs_since(daemon, &gates);
+            let has_forgotten = |writes| noted.has_forgotten(daemon.id, since, writes);
             let fault = writes.map_or(Some(Fault::Silent), |writes| {
                 has_forgotten(writes).then_some(Fault::Forgetful)
             });
-            faults.extend(fault.map(|fault| ((id, up_from), fault)));
+            faults.extend(fault.map(|fault| ((daemon.id, daemon.up_from), fault)));
         }
         Ok(Probes(faults))
     }
@@ -74,8 +75,7 @@ impl View {
         for daemon in map.daemons.iter().filter(|daemon| daemon.is_up()) {
             let (id, fault) = (daemon.id, probes.0.get(&(daemon.id, daemon.up_from)));
             if fault.is_none() && !announced.contains_key(&id) {
-                let intact_since = gates.get(&id).and_then(|gate| gate.intact_since);
-                running.insert(id, intact_since.unwrap_or(daemon.up_from));
+                running.insert(id, gates::runs_since(daemon, &gates));
             } else if fault != Some(&Fault::Silent) || daemon.has(HELD_UP) {
                 false_entries.insert(id);
             }

@@ -64,14 +64,20 @@ impl Store {
         });
     }
 
-    /// Waits until only the whole store's flag `noup` keeps the daemon from joining.
-    fn await_admission(&self, name: &str) {
-        let pid = self.await_pid(name);
-        eventually("booting", || match tell(pid, &json!({ "prefix": "status" })) {
-            Ok(status) if status.contains("preboot") => Ok(()),
-            status => Err(status),
-        });
-        self.await_state(name, "noup", false);
+    /// Returns once only the whole store's flag `noup` keeps the daemons from joining. It also
+    /// leaves `nodown` set, so that no false alarm lasts.
+    fn admit_without_joining(&self, names: &[&str]) {
+        self.ceph("osd set", "key=nodown");
+        self.ceph("osd set", "key=noup");
+        self.begin_start(names);
+        for name in names {
+            let pid = self.await_pid(name);
+            eventually("booting", || match tell(pid, &json!({ "prefix": "status" })) {
+                Ok(status) if status.contains("preboot") => Ok(()),
+                status => Err(status),
+            });
+            self.await_state(name, "noup", false);
+        }
     }
 
     /// Waits until the store has gone on, after which an old disk has done its harm, or `is_held`.
@@ -132,9 +138,7 @@ fn an_old_disk_whose_fellow_witnesses_die_as_it_joins_undoes_no_write() {
     store.kill(&["storage-0"]);
     old.restore(&store.cluster, "storage-0");
     let joiners = ["storage-0", "storage-3", "storage-4"];
-    store.begin_start_without_joining(&joiners);
-    joiners.iter().for_each(|name| store.await_admission(name));
-    store.ceph("osd set", "key=nodown");
+    store.admit_without_joining(&joiners);
     DISKS[1..3].iter().for_each(|name| store.cluster.pause(name).unwrap());
     store.ceph("osd unset", "key=noup");
     store.ceph("osd in", "ids=0,1,2,3,4");
@@ -205,9 +209,8 @@ fn a_joining_that_is_cut_short_leaves_no_daemon_held_up() {
     let store = Store::start();
     store.write_to_three_disks();
     store.kill(&["storage-0"]);
-    store.begin_start_without_joining(&["storage-0"]);
+    store.admit_without_joining(&["storage-0"]);
     store.await_state("storage-1", "nodown", true);
-    store.await_admission("storage-0");
     store.kill(&["storage-0"]);
     store.await_state("storage-0", "noup", true);
     store.await_state("storage-1", "nodown", false);
