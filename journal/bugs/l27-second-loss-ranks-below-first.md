@@ -12,7 +12,7 @@ Any two majorities share a member, which keeps the generations that it knows in 
 A rival's member that returns to a serving majority rejoins it. If all have stopped, they wait, and `accept-loss` keeps the side of the member that it names.
 
 **The tests** (`rejoin.rs`, for both programs). `a_second_loss_outranks_the_first_whatever_the_clocks_say`, `only_an_operator_ranks_two_losses_that_knew_nothing_of_each_other` and
-`a_member_of_a_forgotten_loss_rejoins_a_majority_that_serves`. The second replaces a test that expected the later loss to win with no operator, which no rule can do safely: see below.
+`a_member_of_a_forgotten_loss_rejoins_a_majority_that_serves`; `five_members.rs` has one more. The second replaces a test that expected the later loss to win with no operator, which no rule can do safely: see below.
 
 **The cost.** Rivals need an operator even where the clocks would have been right. Stores' notes and guards' reports have new fields, which 0.1.0 ignores.
 

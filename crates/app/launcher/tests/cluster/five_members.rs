@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use contrail_launcher::Role;
 use contrail_launcher::testing::TestCluster;
 
-use crate::disks::wipe;
+use crate::disks::{edit_notes, wipe};
 use crate::{await_detail, eventually};
 
 fn for_each(members: &[u8], action: impl Fn(&str) -> anyhow::Result<()>) {
@@ -61,6 +61,35 @@ fn two_that_were_given_up_undo_nothing_and_rejoin_together() {
 
     cluster.start_roles(&[Role::Etcd]).unwrap();
     for_each(&[3, 4], |name| cluster.kill(name));
+    assert_eq!((has(&cluster, "given up"), has(&cluster, "later")), (false, true));
+}
+
+/// Only etcd-2 is present at both losses, and its whole machine is replaced between them.
+#[test]
+fn a_member_that_has_left_a_forgotten_loss_stands_for_the_one_that_it_joined() {
+    let cluster = TestCluster::five(Role::Etcd).unwrap();
+    let go_on_with = |members: &[u8], survivor: &str, key: &str| {
+        wipe(&cluster, "etcd-2");
+        for_each(members, |name| cluster.begin_start(name));
+        await_detail(&cluster, survivor, "without a quorum");
+        eventually("accepting the loss", || cluster.accept_loss(survivor));
+        write(&cluster, key);
+    };
+    cluster.kill_all().unwrap();
+    edit_notes(&cluster, "etcd-4", "generation = 0", "generation = 4000000000");
+    go_on_with(&[2, 3, 4], "etcd-4", "given up");
+    cluster.kill_all().unwrap();
+    let memory = cluster.client_file().with_file_name("hosts/etcd-2/run/etcd-2/generation");
+    std::fs::remove_file(memory).unwrap();
+    go_on_with(&[0, 1, 2], "etcd-0", "later");
+    for_each(&[0, 1, 2], |name| cluster.wait_until_ready(name));
+    cluster.start("etcd-3").unwrap();
+
+    cluster.kill_all().unwrap();
+    for_each(&[0, 1, 2, 3, 4], |name| cluster.begin_start(name));
+    await_detail(&cluster, "etcd-3", "go on from different losses");
+    eventually("accepting the loss", || cluster.accept_loss("etcd-3"));
+    cluster.start_roles(&[Role::Etcd]).unwrap();
     assert_eq!((has(&cluster, "given up"), has(&cluster, "later")), (false, true));
 }
 
