@@ -1,6 +1,6 @@
 # What the fixes cost
 
-`0bf8981` and the mended program ran in turn, three times each, as release builds on a quiet virtual machine with 32 cores (AMD EPYC).
+For the first part, `0bf8981` and the mended program ran in turn, three times each, as release builds on a quiet virtual machine with 32 cores (AMD EPYC).
 A cell has the median of the three runs, and their range. **Bold** is a median that is worse than all three runs of `0bf8981`.
 The runs are short, so a difference of a tenth says little. Fixes that came after the commits below were not timed.
 
@@ -51,36 +51,37 @@ To save time the oracle was left out. Each run checked only 12 of the mix's 54 a
 
 ## In an overload
 
-**The cluster no longer collapses, and a greedy user keeps nobody out. But two limits are still missed, and expensive linked queries may have lost half of their throughput.**
+**Five of ten cases hold. The others are mostly far better than at `0bf8981`, but miss their limits. Wide linked queries and on-demand reads have about half of their old full load.**
 
-The load came from light HTTP clients that keep their connections and check every answer. They are not in this repository; the nearest thing here is `contrail-bench overload`.
-A cluster had three nodes of two cores, and etcd, the store and the clients had two cores each. Three clusters ran at once, on separate cores and one disk.
-The *full load* is the best rate of answers that a closed loop of clients gets, found anew in each run. Each rate was then offered once, for 4 to 8 s, or for as long as the wide query ran.
-Waits count from the acknowledgement. No case that ended had a wrong answer, or an accepted query without an end.
+The cases and their limits are those of [`contrail-bench overload`](../../crates/verify/bench/README.md#overload). It measured the two with a killed node, and clients that are not in this repository measured the rest, with slightly other queries.
+A cluster had three nodes of two cores. The builds were release builds without link-time optimisation.
+`323683ba` had three rounds in one run, whose waits count together. **Four clusters ran at once, and their etcd members, stores and clients shared six cores and a disk.** That slows whatever etcd bounds,
+and the same query's time differed by a third with the neighbours' load. `0bf8981` had one round of `mix`, `cold` and `reads` in the same way. Its other figures are from earlier, shorter runs, in which those cores were not shared.
+No answer was wrong, and every accepted query ended.
 
-| | `0bf8981` | `21c5fdf8` |
-|---|---|---|
-| *Linked queries about one output (O1)* | | |
-| the full load, a second | 161 (143 to 167) | 168 (159 to 194) |
-| median wait at the full load, s | 0.046 (0.039 to 0.057) | **0.087** (0.071 to 0.127) |
-| the same at three times that | 1.7 (1.5 to 13) | 0.094 (0.093 to 0.106) |
-| the same in a burst | 13.9 (13.7 to 14.8) | 0.028 (0.025 to 0.042) |
-| answers a second at the full load | 157 (139 to 163) | 151 (143 to 158) |
-| the same at three times that | 16 (14 to 18) | 170 (146 to 175) |
-| neither accepted nor `busy`, at three times | 89% (65 to 89) | none |
-| runs in which the median and the 90% wait grew by at most 20% or 0.1 s | 0 of 3 | 1 of 3; the others missed at 1.5 and 1.7 times |
-| *A wide query, and later cold narrow ones (O3)* | | |
-| the full load of narrow queries, a second | 1.9 (1.7 to 2.0) | 2.0 (1.7 to 2.3) |
-| the wide one's wait alone, s | 3.7 (3.6 to 3.9) | 3.5 (3.4 to 3.8) |
-| the same before three times the full load | 32 (31 to 33), when the load stopped | 10.2 (9.1 to 10.7) |
-| their ratio, which should be at most 2.5 | 8.6 (8.5 to 8.7) | 2.8 (2.6 to 2.9): missed in every run |
-| *A second user beside a greedy one (O4)* | | |
-| turned away, beside 8 cold queries | 30 of 34 | 0 of 18 |
-| turned away, beside 300 linked ones | 10 of 10; two runs were cut short | 0 of 30 |
-| *Expensive linked queries (O2), with one core for each node* | | |
-| the full load, a second | 0.5 (0.4 to 0.5) | **0.2** (0.2 to 0.4) |
-| median wait at three times that, s | 11.9 (9.8 to 13.4) | 4.9 (4.7 to 7.4) |
+**Bold** here marks a missed limit or a fallen load. A ratio is the worst of four against the full load: the median and the 90% wait, from the acknowledgement and from the send. The limit is 1.2, or 0.1 s more. In brackets is the worst single round.
 
-- The expensive queries' case was cut short in all six runs, so it has no verdict. Its full load comes from six clients in a loop of 5 s, so from very few queries, and the cause of the fall was not looked for.
-  The shorter wait was at a lower rate, and is no proof of a gain.
-- Not run: tiny and wide linked queries mixed, cold queries alone at three times their full load, and reads of an on-demand answer.
+| case | full load a second, `0bf8981` | `323683ba` | at three times that, `0bf8981` | `323683ba` | in a burst, `0bf8981` | `323683ba` | verdict |
+|---|---|---|---|---|---|---|---|
+| `tiny` | 143 to 167 | **83 to 105** | about 37 | 1.15 (1.7) | about 300 | 1.3 (2.1), within 0.3 s | holds |
+| `cold` | 1.3 | 1.6 to 1.7 | 2.0 | 0.9 (1.5) | 1.4 | **1.4** (1.75) | missed from the send, by 0.18 s (O140) |
+| `mix`, tiny ones | 17 in all | **7.4 to 8.6** | 2.1, within 0.1 s | **4.6** (4.7): 0.04 s became 0.17 | 69 | **18** (22) | missed (O140) |
+| `mix`, wide ones | | | 9.1 | **1.6** (1.6) | 16 | **2.5** (2.6) | missed (O2) |
+| `dear` | 0.8 | 0.4 to 0.9 | 4.4 | **1.85** (2.3) | 2.5 | **1.4** (2.2) | missed (O2) |
+| `reads` | 1.1 | **0.4 to 0.5** | 5.7 | **2.1** (4.1) | 3.8 | **1.5** (2.4) | missed (O2) |
+| `tiny-killed` | not run | 44 to 59 | | 1.15 | | | holds |
+| `cold-killed` | not run | 1.8 to 2.1 | | 0.66 | | | holds |
+
+| case | `0bf8981` | `323683ba` | verdict |
+|---|---|---|---|
+| `batch`: the full load of narrow queries, a second | 1.7 to 2.0 | 1.6 | |
+| the wide one's wait before three times that, against alone; at most 2.5 | 8.5 to 8.7 | 2.4, 1.9, 2.1; before the full load itself, 2.3 to 2.7 | holds |
+| `hog`: the second user is turned away | 30 of 34 | 0 of 14, and waits 1.2 s for 0.7 | holds |
+| `flood`: the same | 10 of 10 | 1 of 15, and waits **1.0 s** for 0.05 | missed (O141) |
+
+- At half the full load nothing was refused in any case. At three times it, each case got as many answers as at the full load, or more. `hog` and `flood` ran once.
+- With cores of their own for etcd and the store, `tiny` had a full load of 130 to 143 with this door, and 140 to 145 with the first. It held in both runs, and so did `tiny-killed` at 132 a second.
+  In the table's runs of `tiny-killed`, other clusters were being set up on the shared cores.
+- `dear`'s full load once seemed to have fallen from 0.5 to 0.2 a second. A short closed loop ends about a dozen such queries, each on the node that was asked, so its rate depends on which node drew most.
+  Loops of 40 s gave 0.98 and 1.32 at `0bf8981`, and 0.97 and 0.74 with nearly today's windows. So there may be a loss, but not of that size. What 40 refusals a second cost the nodes was not measured.
+- The fall for `mix` is not all admission's. At half the full load a wide query waited 0.38 s at `0bf8981`, and 1.0 s already at `9fa229ee`, whose windows refused none. The cause was not looked for.

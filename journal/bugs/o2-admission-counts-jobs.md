@@ -17,3 +17,8 @@ Wide reads, which never were lookups, have such windows too. While the reads und
 A window of 2 to 6 reads of one part for each core was a queue in itself: on real processes they waited over twice as long. The manifest cannot tell what a narrow read costs, and a least window of one read of many parts did not steady the waits.
 
 **What is left.** Inspections are only counted. A read of one part is not passed on to a node that has room.
+
+**Still open.** [On real processes](costs.md#in-an-overload), at three times the full load, the 90% wait is 1.6 to 2.1 times as long. A window grows while nobody is refused and shrinks only once it is full,
+so the first queries of an overload meet its longest queue. `nor_does_it_in_the_first_seconds_of_an_overload_after_a_calm` shows that, and is expected to fail.
+Smaller windows were timed once: 1 to 4 reads of many parts, and at most 2 of one part for each core. On-demand reads then held at three times the full load, but not in a burst. Their full load fell from 0.5 to 0.3 a second,
+the other cases still failed, and so did `nor_does_that_of_wide_ones`.

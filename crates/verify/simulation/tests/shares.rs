@@ -497,6 +497,28 @@ fn nor_does_it_in_a_first_burst() {
     assert!(burst <= full.mul_f64(1.2), "{full:?} became {burst:?}");
 }
 
+/// A window grows while nobody is refused, and shrinks only once it is full.
+#[test]
+fn nor_does_it_in_the_first_seconds_of_an_overload_after_a_calm() {
+    open_bug("O2", "became", || {
+        let [full, triple] = [13, 40].map(|count| {
+            let (mut cluster, nodes, question) = linked(0, Sizes::default(), u64::MAX);
+            cluster.pace.step = seconds(6);
+            for _ in 0..6 {
+                nodes.iter().for_each(|&node| _ = cluster.submit(node, &question));
+                cluster.await_endings(DEADLINE);
+            }
+            cluster.tally = Tally::default();
+            for &node in nodes.iter().cycle().take(count as usize) {
+                cluster.submit(node, &question);
+                cluster.run_for(seconds(20) / count);
+            }
+            cluster.finish(10 * DEADLINE).percentile("from submission to the answer", 90).unwrap()
+        });
+        assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
+    });
+}
+
 /// Each has about twelve parts of three seconds, so the cluster can take about ten in a minute.
 #[test]
 fn nor_does_that_of_wide_ones() {

@@ -22,7 +22,7 @@ const PLACES: usize = 8;
 /// For new queries and the last writes of accepted ones together.
 const WRITERS_MAX: usize = 12;
 /// Inside and waiting. Fifty at once are promised, and each more lengthens the wait of a burst's last.
-const BURST_MAX: usize = 52;
+pub(super) const BURST_MAX: usize = 52;
 /// Just enough for a modest user to take the next place from a greedy one.
 const SHORT_QUEUE: usize = 1;
 const OVERLOAD_ENDS_AFTER: Duration = Duration::from_secs(1);

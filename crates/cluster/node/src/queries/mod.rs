@@ -10,6 +10,8 @@ mod broken_rows;
 mod calendar;
 mod coordinator;
 mod door;
+#[cfg(test)]
+mod door_load_tests;
 mod failures;
 mod key_checks;
 mod leases;
