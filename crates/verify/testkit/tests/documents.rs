@@ -32,7 +32,8 @@ fn the_readme_lists_each_open_bug_with_its_test() {
         for (at, call) in source.text.match_indices("open_bug(") {
             let (before, after) = (&source.text[..at], &source.text[at + call.len()..]);
             let bug = between(after, "\"").next().unwrap();
-            let test = before.rsplit("\nfn ").next().unwrap().split('(').next().unwrap();
+            let (_, function) = before.rsplit("#[test]").next().unwrap().split_once("fn ").unwrap();
+            let test = function.split('(').next().unwrap();
             let lists_it = |row: &str| row.starts_with(&format!("| {bug} |")) && row.contains(test);
             assert!(readme.lines().any(lists_it), "the README lacks {bug}, with `{test}`");
         }
@@ -103,5 +104,5 @@ fn sources() -> Vec<Source> {
 }
 
 fn top() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..")
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").canonicalize().unwrap()
 }
