@@ -57,8 +57,14 @@ struct TaskHost<'a> {
     objects: &'a InMemory,
     sizes: Sizes,
     folder: u64,
+    /// How much more the task may emit.
+    room_bytes: Cell<usize>,
     products: RefCell<Products>,
 }
+
+/// A false message can describe billions of rows. A real node suspends a task whose text is not
+/// read, but [`Disk::run`] runs it to its end at once.
+const RUN_OUTPUT_BYTES_MAX: usize = 1 << 16;
 
 thread_local! {
     // Fresh ones cost more than an epoch does.
@@ -91,7 +97,8 @@ impl Disk {
             }
             return Ok(self.seal(subject, grant.job.series, &[span.start, span.end], 1));
         }
-        let products = self.execute(grant, &|file| self.read(file), &InMemory::default(), 0)?;
+        let read = |file| self.read(file);
+        let products = self.execute(grant, &read, &InMemory::default(), 0, RUN_OUTPUT_BYTES_MAX)?;
         Ok(products.outputs.into_iter().map(|(kind, blob)| self.write(kind, blob)).collect())
     }
 
@@ -150,9 +157,11 @@ impl Disk {
         read: &dyn Fn(Stored) -> Option<Bytes>,
         objects: &InMemory,
         folder: u64,
+        room_bytes: usize,
     ) -> Result<Products, TaskError> {
         let (sizes, products) = (self.sizes, RefCell::default());
-        let host = TaskHost { grant, read, objects, sizes, folder, products };
+        let room_bytes = Cell::new(room_bytes);
+        let host = TaskHost { grant, read, objects, sizes, folder, room_bytes, products };
         execute(&grant.job, &grant.task.work, &host).map(|()| host.products.take())
     }
 
@@ -203,6 +212,8 @@ impl Host for TaskHost<'_> {
     }
 
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {
+        let left = self.room_bytes.get().checked_sub(bytes.len());
+        self.room_bytes.set(left.ok_or(io::ErrorKind::StorageFull)?);
         self.products
             .borrow_mut()
             .outputs

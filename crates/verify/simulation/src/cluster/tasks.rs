@@ -327,7 +327,7 @@ impl Cluster {
         let (disk, graph) = (&self.nodes[&id].disk, self.graphs.entry(series).or_default());
         let read =
             |file: Stored| copies.get(&(file.node, file.id)).cloned().or_else(|| disk.read(file));
-        match disk.execute(grant, &read, &graph.objects, folder) {
+        match disk.execute(grant, &read, &graph.objects, folder, usize::MAX) {
             Ok(products) => {
                 let mut due = DueOutputs::of(&grant.task.work);
                 let are_due = products.outputs.iter().all(|(kind, _)| due.take(*kind));
