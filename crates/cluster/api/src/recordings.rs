@@ -80,6 +80,9 @@ pub struct Upload {
     pub id: String,
     /// The hashes of the chunks that need not be sent again.
     pub received: Vec<String>,
+    /// Whether a length that ends between two checkpoints can be continued. Version 0.1.0 says nothing.
+    #[serde(default)]
+    pub takes_tails: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

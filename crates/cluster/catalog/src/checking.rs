@@ -11,6 +11,7 @@ use contrail_etcd::{DeleteOptions, PutOptions, TxnOp};
 use contrail_recording::ChunkHash;
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -26,6 +27,8 @@ const PROGRESS_KEPT_FOR: Duration = Duration::from_secs(600);
 const READS_PER_REQUEST: usize = 4;
 /// Bounds the memory of all checks on a node, since a chunk is read whole.
 const READS_PER_NODE: usize = 8;
+
+static READS: Semaphore = Semaphore::const_new(READS_PER_NODE);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Progress {
@@ -113,7 +116,6 @@ impl Catalog {
         copy: Option<UploadId>,
         hash: ChunkHash,
     ) -> Result<bool, Error> {
-        static READS: Semaphore = Semaphore::const_new(READS_PER_NODE);
         let _permit = READS.acquire().await.expect("it is never closed");
         if self.sound_chunk(folder, hash).await?.is_some() {
             return Ok(true);
@@ -122,6 +124,20 @@ impl Catalog {
         let Some(chunk) = self.sound_chunk(copy, hash).await? else { return Ok(false) };
         self.store.put(&folder.chunk(hash), chunk.into()).await?;
         Ok(true)
+    }
+
+    /// Does nothing if the chunk is lost or damaged.
+    pub(crate) async fn copy_chunk(
+        &self,
+        folder: UploadId,
+        hash: ChunkHash,
+        target: &Path,
+    ) -> Result<(), Error> {
+        let _permit = READS.acquire().await.expect("it is never closed");
+        if let Some(chunk) = self.sound_chunk(folder, hash).await? {
+            self.store.put(target, chunk.into()).await?;
+        }
+        Ok(())
     }
 
     async fn sound_chunk(&self, folder: UploadId, hash: ChunkHash) -> Result<Option<Bytes>, Error> {

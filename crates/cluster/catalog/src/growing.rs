@@ -4,7 +4,6 @@
 //! run. An earlier one is made again from its [`Prefix`](contrail_recording::Prefix).
 
 use std::collections::HashSet;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use contrail_etcd::{GetOptions, TxnOp};
@@ -12,11 +11,11 @@ use contrail_recording::{Chunk, Lineage, Prefix, RecordingId};
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
 
 use crate::state::{
     Folder, Seen, Stage, encode, growth_key, kept_key, length_key, present, put, unpinned,
 };
+use crate::tails::Relation;
 use crate::uploading::Contents;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Length, UploadId};
 
@@ -47,10 +46,8 @@ impl Catalog {
             return Err(Error::BadManifest(format!("a run has at most {LENGTHS_MAX} lengths")));
         }
         self.check_writable(upload).await?;
-        if contents.manifest.prefix().is_some_and(|prefix| prefix.has_tail()) {
-            self.store.put(&upload.tails_notice(), Bytes::new().into()).await?;
-        }
         self.check_chunks(upload, &new_chunks).await?;
+        self.keep_new_tail(upload, &own.value, contents, &new_chunks).await?;
         if own.value.stage.is_open() {
             self.store.put(&upload.label(), encode(&own.value.label).into()).await?;
         }
@@ -81,32 +78,18 @@ impl Catalog {
             Some(_) => contents.manifest.facts().instructions > newest.facts.instructions,
             None => contents.manifest.facts().instructions >= newest.facts.instructions,
         };
-        let prefix = newest.prefix.as_ref().filter(|_| is_longer).ok_or_else(refusal)?;
-        if !self.continues(upload, contents, newest.id, prefix).await? {
+        if !is_longer {
             return Err(refusal());
         }
-        let earlier = contents.manifest.truncated(prefix).ok_or_else(refusal)?;
+        let (Relation::Kin(prefix) | Relation::Unproved(prefix)) =
+            self.relation(upload, newest, contents).await?
+        else {
+            return Err(refusal());
+        };
+        let earlier = contents.manifest.truncated(&prefix).ok_or_else(refusal)?;
         let old = Contents::parse(earlier.into()).await?.chunks;
         chunks.retain(|chunk| old.binary_search(chunk).is_err());
         Ok(chunks)
-    }
-
-    async fn continues(
-        &self,
-        upload: UploadId,
-        contents: &Contents,
-        earlier: RecordingId,
-        prefix: &Prefix,
-    ) -> Result<bool, Error> {
-        let store = Arc::new(PrefixStore::new(self.store.clone(), upload.folder()));
-        contents.manifest.continues(earlier, prefix, store).await.map_err(|error| {
-            object_store::Error::Generic { store: "catalog", source: error.into() }.into()
-        })
-    }
-
-    /// Whether an earlier length may need chunks that the folder's last manifest does not name.
-    pub(crate) async fn has_tails(&self, folder: UploadId) -> Result<bool, Error> {
-        Ok(self.size(&folder.tails_notice()).await?.is_some())
     }
 
     /// `contents` must be known to continue the folder's newest length.
@@ -121,9 +104,8 @@ impl Catalog {
             let id = path.filename().and_then(|name| name.rsplit('-').next()?.parse().ok());
             let Some(id) = id.filter(|id| *id != contents.id) else { continue };
             let is_continued = folder.ends_at(id) || {
-                let length = self.read_json::<Length>(&upload.length(id)).await?;
-                match length.and_then(|length| length.prefix) {
-                    Some(prefix) => self.continues(upload, contents, id, &prefix).await?,
+                match self.read_json::<Length>(&upload.length(id)).await? {
+                    Some(length) => self.is_kin(upload, &length, contents).await?,
                     None => false,
                 }
             };
@@ -133,6 +115,15 @@ impl Catalog {
             }
         }
         Ok(others)
+    }
+
+    async fn is_kin(
+        &self,
+        upload: UploadId,
+        earlier: &Length,
+        later: &Contents,
+    ) -> Result<bool, Error> {
+        Ok(matches!(self.relation(upload, earlier, later).await?, Relation::Kin(_)))
     }
 
     /// `None` unless a continuous recorder saved the recording. Whose run is chosen bears only on costs.
@@ -167,6 +158,7 @@ impl Catalog {
         if let Some(newest) = &folder.newest
             && let Some(earlier) = self.lineage_in(upload, newest.id).await?
             && !self.other_manifests(upload, folder, contents).await?.has_fork
+            && self.is_kin(upload, newest, contents).await?
         {
             lineage = earlier.next(newest.facts.instructions, &contents.manifest);
         }
@@ -180,16 +172,31 @@ impl Catalog {
         length: &Length,
     ) -> Result<Option<Bytes>, Error> {
         let Some(prefix) = &length.prefix else { return self.read(&folder.manifest()).await };
+        if let Some(manifest) = self.remake_manifest(folder, length.id, prefix).await? {
+            return Ok(Some(manifest));
+        }
+        match self.kept_tail(folder, length.id).await? {
+            Some(kept) => self.remake_manifest(folder, length.id, &kept.prefix).await,
+            None => Ok(None),
+        }
+    }
+
+    async fn remake_manifest(
+        &self,
+        folder: UploadId,
+        id: RecordingId,
+        prefix: &Prefix,
+    ) -> Result<Option<Bytes>, Error> {
         'listing: for _ in 0..ATTEMPTS_MAX {
             // A manifest that lost a race for the folder does not continue the lengths that won.
             for path in self.manifests_in(folder).await? {
                 let Some(later) = self.read(&path).await? else { continue 'listing };
-                if RecordingId::of(&later) == length.id {
+                if RecordingId::of(&later) == id {
                     return Ok(Some(later));
                 }
                 let later = Contents::parse(later).await.ok();
                 let earlier = later.and_then(|later| later.manifest.truncated(prefix));
-                if let Some(earlier) = earlier.filter(|bytes| RecordingId::of(bytes) == length.id) {
+                if let Some(earlier) = earlier.filter(|bytes| RecordingId::of(bytes) == id) {
                     return Ok(Some(earlier.into()));
                 }
             }

@@ -6,6 +6,8 @@
 //! recordings/UPLOAD/growing/COUNT-RECORDING  the newest manifest of a run that has not ended
 //! recordings/UPLOAD/lengths/RECORDING        how to make an earlier manifest from a later one
 //! recordings/UPLOAD/has-tails                notice that some chunks belong to an earlier length alone
+//! recordings/UPLOAD/tails/chunks/HASH        a second copy of each of those
+//! recordings/UPLOAD/tails/RECORDING          which of them that length has
 //! labels/UPLOAD/VERSION                      its label, from the time that it is saved
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
@@ -70,6 +72,14 @@ impl UploadId {
 
     pub(crate) fn tails_notice(self) -> Path {
         format!("{FOLDERS}/{self}/has-tails").into()
+    }
+
+    pub(crate) fn tail_chunk(self, hash: ChunkHash) -> Path {
+        format!("{FOLDERS}/{self}/tails/{}", hash.name()).into()
+    }
+
+    pub(crate) fn tail_prefix(self, id: RecordingId) -> Path {
+        format!("{FOLDERS}/{self}/tails/{id}").into()
     }
 
     pub(crate) fn label(self) -> Path {

@@ -62,6 +62,7 @@ mod shared_read;
 mod shelf;
 mod space;
 mod state;
+mod tails;
 mod uploading;
 mod verdicts;
 

@@ -94,7 +94,7 @@ impl Catalog {
             };
             let found = match is_manifest {
                 true => self.manifest_in(folder, &length).await?,
-                false => self.read(&folder.chunk(hash)).await?,
+                false => self.chunk_in(folder, hash).await?,
             };
             match found {
                 Some(bytes) if ChunkHash::of(&bytes) == hash => {
@@ -103,6 +103,14 @@ impl Catalog {
                 found => damaged = found.or(damaged),
             }
             tried.push(folder);
+        }
+    }
+
+    /// It may be damaged. A tail's chunk has a second copy.
+    async fn chunk_in(&self, folder: UploadId, hash: ChunkHash) -> Result<Option<Bytes>, Error> {
+        match self.read(&folder.chunk(hash)).await? {
+            Some(bytes) if ChunkHash::of(&bytes) == hash => Ok(Some(bytes)),
+            damaged => Ok(self.read(&folder.tail_chunk(hash)).await?.or(damaged)),
         }
     }
 }

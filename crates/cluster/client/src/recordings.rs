@@ -56,6 +56,8 @@ enum Role {
 #[derive(Debug)]
 pub struct Destination {
     pub store: Arc<dyn ObjectStore>,
+    /// Whether a run that is saved between two checkpoints can go on here.
+    pub takes_tails: bool,
     saved: Arc<Mutex<Option<SavedRecording>>>,
 }
 
@@ -83,9 +85,10 @@ impl Client {
         let mut attempts = 0;
         loop {
             let attempt = async {
-                let Upload { id, received } = self.begin_upload(&request).await?;
-                let received = received.iter().filter_map(|hash| hash.parse().ok()).collect();
-                let target = Destination::new(self, id, None);
+                let upload = self.begin_upload(&request).await?;
+                let received =
+                    upload.received.iter().filter_map(|hash| hash.parse().ok()).collect();
+                let target = Destination::new(self, upload, None);
                 copy((&manifest, bytes.clone()), source, &*target.store, &received, progress)
                     .await?;
                 Ok::<_, Error>(target.saved().expect("the manifest was written").name)
@@ -106,7 +109,7 @@ impl Client {
     pub async fn streamed_upload(&self, request: &NewUpload) -> Result<Destination, Error> {
         let upload = self.begin_upload(request).await?;
         let heartbeat = tokio::spawn(self.clone().send_heartbeats(upload.id.clone()));
-        Ok(Destination::new(self, upload.id, Some(AbortOnDropHandle::new(heartbeat))))
+        Ok(Destination::new(self, upload, Some(AbortOnDropHandle::new(heartbeat))))
     }
 
     /// Goes on after any failure: even an upload that is unknown comes back with a rebuild.
@@ -244,12 +247,12 @@ impl Client {
 impl Destination {
     fn new(
         client: &Client,
-        upload: String,
+        Upload { id: upload, takes_tails, .. }: Upload,
         heartbeat: Option<AbortOnDropHandle<()>>,
     ) -> Destination {
         let saved = Arc::<Mutex<_>>::default();
         let role = Role::Uploading { upload, saved: saved.clone() };
-        Destination { store: Remote::new(client, role, heartbeat).into_store(), saved }
+        Destination { store: Remote::new(client, role, heartbeat).into_store(), takes_tails, saved }
     }
 
     /// The cluster's latest acknowledgement.

@@ -11,7 +11,7 @@ use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Manifest, RecordingId,
+    Chunk, Error, Manifest, RecordingId,
     manifest::{Contents, Log},
     state_hash::StateHash,
     storage::Storage,
@@ -40,6 +40,10 @@ impl Prefix {
     /// Whether the length may name chunks that later ones do not.
     pub fn has_tail(&self) -> bool {
         self.tail.is_some()
+    }
+
+    pub fn tail_chunks(&self) -> Vec<Chunk> {
+        self.tail.iter().flat_map(|tail| tail.pieces()).map(|piece| piece.chunk).collect()
     }
 
     /// What `contents` has in the places of this length's last entries.
@@ -76,8 +80,8 @@ impl Manifest {
     /// Whether this manifest has all of the length `id`, and adds nothing before that length's end.
     /// If so, no part of that length replays differently in this one, even if this one is forged.
     ///
-    /// If the length has a tail, some chunks of both are read from `store`. The only error is that
-    /// it fails.
+    /// If the length has a tail, some chunks of both are read from `store`. It is an error if one
+    /// of them is missing or damaged.
     pub async fn continues(
         &self,
         id: RecordingId,
@@ -89,14 +93,11 @@ impl Manifest {
         }
         let Some(tail) = &prefix.tail else { return Ok(true) };
         let (later, storage) = (prefix.tail_in(&self.contents), Storage::new(store));
-        match tail.is_continued_by(&later, prefix.instructions, &storage).await {
-            Err(error) if error.is_bad_input() => Ok(false),
-            outcome => outcome,
-        }
+        tail.is_continued_by(&later, prefix.instructions, &storage).await
     }
 
     /// All of [`continues`](Self::continues) that takes no chunk.
-    pub(crate) fn continues_lists(&self, id: RecordingId, prefix: &Prefix) -> bool {
+    pub fn continues_lists(&self, id: RecordingId, prefix: &Prefix) -> bool {
         let Contents { checkpoints, inputs, outputs, .. } = &self.contents;
         let first_new_event = |(log, [blocks, _]): (&Log, [usize; 2])| {
             log.index.get(blocks).map(|block| InstructionCount(block.summary.instructions.first))

@@ -243,11 +243,11 @@ impl Recorder<'_> {
                 Ok(None) | Err(Interruption::CheckpointDue) => {}
                 Err(Interruption::KeptWaiting) => {
                     self.silences += 1;
-                    self.save()?;
+                    self.save(OpenChunks::Copy)?;
                     continue;
                 }
                 Err(Interruption::Stopped(error)) if self.limits.is_some() => {
-                    self.save()?;
+                    self.save(OpenChunks::Copy)?;
                     return self.committer.close().and(Err(error));
                 }
                 Err(Interruption::Stopped(error) | Interruption::Failed(error)) => {
@@ -282,24 +282,22 @@ impl Recorder<'_> {
 
     fn take_checkpoint(&mut self) -> Result<(), Error> {
         assert!(self.checkpoints.last() < self.machine.cpu.instructions, "checkpoints ascend");
-        self.checkpoints.write(&mut self.machine, &mut self.world.uploader)?;
-        self.schedule.taken(self.machine.cpu.instructions, self.checkpoints.count());
+        let count = self.checkpoints.count() + 1;
+        let is_saved = self.limits.is_some_and(|limits| saves_at(count, limits.exact_saves));
+        let may_end_a_tail = self.limits.is_some() && !is_saved;
+        self.checkpoints.write(&mut self.machine, may_end_a_tail, &mut self.world.uploader)?;
+        self.schedule.taken(self.machine.cpu.instructions, count);
         self.set_timer();
-        let count = self.checkpoints.count();
-        if self.limits.is_some_and(|limits| saves_at(count, limits.exact_saves)) {
-            self.save()?;
+        if is_saved {
+            self.save(OpenChunks::End)?;
         }
         Ok(())
     }
 
     /// Has the run so far stored as a length, unless it is that already.
-    fn save(&mut self) -> Result<(), Error> {
+    fn save(&mut self, open_chunks: OpenChunks) -> Result<(), Error> {
         let instructions = self.machine.cpu.instructions;
         if self.saved < instructions {
-            let open_chunks = match self.checkpoints.last() == instructions {
-                true => OpenChunks::End,
-                false => OpenChunks::Copy,
-            };
             let draft = self.draft(End::Fault(Fault::CutShort), open_chunks)?;
             self.committer.submit(draft);
             self.saved = instructions;

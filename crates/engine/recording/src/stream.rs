@@ -124,6 +124,13 @@ impl From<Stream> for Vec<Piece> {
     }
 }
 
+/// How far a [`StreamWriter`] had got at some time.
+#[derive(Debug)]
+pub(crate) struct Mark {
+    chunks: usize,
+    pending: Bytes,
+}
+
 impl StreamWriter {
     /// A writer that also sends the contents of each chunk to `listener`, in order.
     pub(crate) fn with_listener(listener: SyncSender<HashWork>) -> StreamWriter {
@@ -168,6 +175,23 @@ impl StreamWriter {
         Ok(())
     }
 
+    pub(crate) fn mark(&self) -> Mark {
+        Mark { chunks: self.tickets.len(), pending: Bytes::copy_from_slice(&self.pending) }
+    }
+
+    /// Names chunks that hold the stream up to `mark`, and ends none.
+    pub(crate) fn draft_to(
+        &self,
+        mark: Mark,
+        uploader: &mut Uploader,
+    ) -> Result<Vec<Ticket>, Error> {
+        let mut tickets = self.tickets[..mark.chunks].to_vec();
+        if !mark.pending.is_empty() {
+            tickets.push(uploader.upload(mark.pending)?);
+        }
+        Ok(tickets)
+    }
+
     /// Names chunks that hold the whole stream so far.
     pub(crate) fn draft(
         &mut self,
@@ -177,11 +201,7 @@ impl StreamWriter {
         if open_chunks == OpenChunks::End {
             self.cut(uploader)?;
         }
-        let mut tickets = self.tickets.clone();
-        if !self.pending.is_empty() {
-            tickets.push(uploader.upload(Bytes::copy_from_slice(&self.pending))?);
-        }
-        Ok(tickets)
+        self.draft_to(self.mark(), uploader)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, Once},
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
 use contrail_api::NewUpload;
 use contrail_live::{Bridge, Endpoints, FIRST_CHANNEL};
@@ -161,6 +161,10 @@ impl Destination {
             bar.set_message(format!("{instructions} instructions, {stored} stored"));
             ControlFlow::Continue(())
         };
+        // With live traffic and a cadence in time, a silence brings a checkpoint instead.
+        let needs_tails = traffic.can_fall_silent()
+            && (traffic.real_time().is_none()
+                || matches!(options.cadence, Cadence::Instructions(_)));
         let mut record = |store, listener| match self.is_continuous {
             true => record_continuously(store, elf, traffic, options, &mut report, listener),
             false => contrail_recording::record(store, elf, traffic, options, &mut report),
@@ -178,6 +182,11 @@ impl Destination {
                 let labels = self.labels.iter().cloned().collect();
                 let request = NewUpload { name: name.clone(), recording: None, labels };
                 let upload = self.cluster.lasting_client()?.streamed_upload(&request).await?;
+                ensure!(
+                    upload.takes_tails || !needs_tails,
+                    "a node of version 0.1.0 cannot save this run while its traffic is silent: \
+                     upgrade the cluster's nodes, or record with --out"
+                );
                 let (store, once) = (upload.store.clone(), Once::new());
                 let mention_name = Arc::new(move || {
                     if let Some(saved) = upload.saved() {

@@ -10,8 +10,8 @@ use contrail_etcd::{Compare, CompareOp, Credentials, DeleteOptions, Etcd, KeyVal
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Cpu, Received, Time};
 use contrail_recording::{
-    ChunkHash, MANIFEST_NAME, Manifest, Message, Messages, Options, Recording, RecordingId,
-    Traffic, TrafficError, TrafficReader, record_continuously,
+    ChunkHash, Listener, MANIFEST_NAME, Manifest, Message, Messages, Options, Recording,
+    RecordingId, Traffic, TrafficError, TrafficReader, record_continuously,
 };
 use contrail_settings::Durability;
 use contrail_testkit::{Guest, conformance, echo_elf, padded_echo_elf};
@@ -50,6 +50,30 @@ impl Traffic for SlowPipe<'_> {
     }
 
     fn wait_until(&mut self, _: std::time::Instant) -> bool {
+        false
+    }
+}
+
+/// A silent pipe that ends once the run is saved at a checkpoint, and then in the silence.
+struct SilentPipe {
+    saves: std::sync::mpsc::Receiver<Sample>,
+    lengths: Vec<Sample>,
+}
+
+impl Traffic for SilentPipe {
+    fn receive(&mut self, _: &Cpu, _: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        self.lengths.push(self.saves.recv().unwrap());
+        Ok(None)
+    }
+
+    fn can_fall_silent(&self) -> bool {
+        true
+    }
+
+    fn wait_until(&mut self, _: std::time::Instant) -> bool {
+        if self.lengths.is_empty() {
+            self.lengths.push(self.saves.recv().unwrap());
+        }
         false
     }
 }
@@ -223,6 +247,23 @@ impl Sample {
         .unwrap();
         lengths.push(Sample::of(&store));
         lengths
+    }
+
+    /// A length at a checkpoint, one with a tail, and the whole run as if no checkpoint ended a chunk.
+    pub(crate) fn lengths_and_their_run_in_longer_chunks() -> Vec<Sample> {
+        /// The echo guest's first `recv` comes after one checkpoint.
+        const INSTRUCTIONS_PER_CHECKPOINT: u64 = 3;
+        let (elf, options) = (echo_elf(8), Options::checkpoint_every(INSTRUCTIONS_PER_CHECKPOINT));
+        let (store, (sender, saves)) = (Arc::new(InMemory::new()), std::sync::mpsc::channel());
+        let (mut pipe, source) = (SilentPipe { saves, lengths: Vec::new() }, store.clone());
+        let go_on = &mut |_| ControlFlow::Continue(());
+        let keep: Listener = Box::new(move |_| sender.send(Sample::of(&source)).unwrap());
+        record_continuously(store, &elf, &mut pipe, &options, go_on, keep).unwrap();
+
+        let (store, traffic) = (Arc::new(InMemory::new()), &mut Messages::new([]));
+        contrail_recording::record(store.clone(), &elf, traffic, &options, go_on).unwrap();
+        pipe.lengths.push(Sample::of(&store));
+        pipe.lengths
     }
 
     fn of(store: &InMemory) -> Sample {

@@ -14,6 +14,7 @@ mod quota;
 mod races;
 mod rollback;
 mod space;
+mod tails;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

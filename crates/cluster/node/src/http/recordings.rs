@@ -62,7 +62,7 @@ async fn begin_upload(
     let received = node.storage.catalog.received(upload, &user).await.map_err(refusal)?;
     allowance.reserve(received.len() as u64 * RECEIVED_CHUNK_BYTES).await?;
     let received = received.iter().map(ToString::to_string).collect();
-    Ok(Json(Upload { id: upload.to_string(), received }))
+    Ok(Json(Upload { id: upload.to_string(), received, takes_tails: true }))
 }
 
 /// Stores one chunk, whose BLAKE3 hash must be the one in the path.

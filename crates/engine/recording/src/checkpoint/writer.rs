@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Error,
     state_hash::{StateHash, StateHasher},
-    stream::StreamWriter,
+    stream::{Mark, StreamWriter},
     tail::OpenChunks,
     uploader::{Ticket, Uploader},
 };
@@ -28,6 +28,8 @@ pub(crate) struct CheckpointWriter {
     hasher: StateHasher,
     /// How many more bytes of deltas may follow the last key.
     chain_allowance: u64,
+    /// Where the stream ended before the last checkpoint, if a tail may yet end at that checkpoint.
+    before_last: Option<Mark>,
 }
 
 impl CheckpointWriter {
@@ -39,6 +41,7 @@ impl CheckpointWriter {
             hasher: StateHasher::new(&previous),
             previous: Snapshot::of(&previous),
             chain_allowance: chain_allowance(0),
+            before_last: None,
         })
     }
 
@@ -51,11 +54,14 @@ impl CheckpointWriter {
         self.checkpoints.last().map_or(InstructionCount(0), |last| last.instructions)
     }
 
+    /// A tail does not list a checkpoint at its very end, and so must have none of its bytes.
     pub(crate) fn write(
         &mut self,
         machine: &mut Machine,
+        may_end_a_tail: bool,
         uploader: &mut Uploader,
     ) -> Result<(), Error> {
+        self.before_last = may_end_a_tail.then(|| self.stream.mark());
         let changed = machine.memory.take_changed_pages();
         let cpu = postcard::to_stdvec(&machine.cpu).expect("numbers always encode");
         let allowance = (self.chain_allowance as usize).checked_sub(1 + cpu.len());
@@ -99,7 +105,14 @@ impl CheckpointWriter {
         open_chunks: OpenChunks,
         uploader: &mut Uploader,
     ) -> Result<(Vec<Checkpoint>, Vec<Ticket>, StateHash), Error> {
-        let stream = self.stream.draft(open_chunks, uploader)?;
+        let is_tail_at_last =
+            open_chunks == OpenChunks::Copy && self.last() == machine.cpu.instructions;
+        let stream = if is_tail_at_last {
+            let mark = self.before_last.take().expect("a checkpoint is saved at most once");
+            self.stream.draft_to(mark, uploader)?
+        } else {
+            self.stream.draft(open_chunks, uploader)?
+        };
         Ok((self.checkpoints.clone(), stream, self.hasher.preview(machine)))
     }
 }

@@ -60,6 +60,52 @@ fn a_live_guest_that_falls_idle_is_saved_though_saves_have_thinned_out() {
     assert_eq!(whole.unwrap().facts().outputs, 9);
 }
 
+/// A pipe that outlasts the recorder's patience before every message.
+struct SlowPipe(Messages<'static>);
+
+impl Traffic for SlowPipe {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        // Lengths that fall due while another is being stored are saved as one.
+        std::thread::sleep(Duration::from_millis(2));
+        self.0.receive(cpu, capacity)
+    }
+
+    fn can_fall_silent(&self) -> bool {
+        true
+    }
+
+    fn wait_until(&mut self, _: Instant) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_wait_at_a_checkpoint_that_was_not_saved_does_not_change_the_id() {
+    let messages = || Messages::new(vec![ping(); 9]);
+    let record = |traffic: &mut dyn Traffic, every| {
+        let (store, (sender, saves)) = (Arc::new(InMemory::new()), mpsc::channel());
+        let source = store.clone();
+        let keep: Listener = Box::new(move |_| sender.send(source.fork()).unwrap());
+        let continuous = Some((keep, Limits { exact_saves: 2, ..Limits::DEFAULT }));
+        let (options, go_on) =
+            (Options::checkpoint_every(every), &mut |_| ControlFlow::Continue(()));
+        let whole = record_with(store.clone(), &echo_elf(8), traffic, &options, go_on, continuous);
+        let whole = whole.unwrap();
+        for saved in saves.try_iter() {
+            let length = block_on(Recording::open(Arc::new(saved))).unwrap();
+            length.verify(std::num::NonZero::<usize>::MIN, &|_| ()).unwrap();
+            if let Some(prefix) = length.manifest().prefix() {
+                let continues = whole.manifest().continues(length.id(), &prefix, store.clone());
+                assert!(block_on(continues).unwrap());
+            }
+        }
+        whole.id()
+    };
+    for every in [1, 3, 5] {
+        assert_eq!(record(&mut SlowPipe(messages()), every), record(&mut messages(), every));
+    }
+}
+
 #[test]
 fn a_run_whose_manifest_is_full_is_stopped_with_all_of_it_saved() {
     // Some of these fill it at a checkpoint that is saved anyway, and some at one that is not.
