@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use contrail_executor::{Executor, Exit};
 use contrail_machine::{InstructionCount, Span};
-use contrail_recording::{InBulk, REQUESTS_TO_A_STORE, RecordingId};
+use contrail_recording::{InBulk, MANIFEST_NAME, REQUESTS_TO_A_STORE, RecordingId};
 use contrail_scheduler::{
     Blob, BlobId, DueOutputs, Failure, Grant, Output, OutputKind, Phase, Position, Stored, TICK,
     TaskError, Work,
@@ -622,6 +622,11 @@ async fn read_recording(
     let store = match recording.ok_or("this task may not read the recording")? {
         // Its store may have the chunks of other recordings too.
         Objects::Of(recording) if !recording.manifest().names(name) => return Ok(None),
+        // The folder of a run that grows may have a longer one by now.
+        Objects::Of(recording) if name == MANIFEST_NAME => {
+            let encode = move || Some(recording.manifest().encode().into());
+            return tokio::task::spawn_blocking(encode).await.map_err(|error| with_causes(&error));
+        }
         Objects::Of(recording) => recording.store(),
         Objects::All(store) => store,
     };

@@ -121,6 +121,11 @@ impl Manifest {
         self.id
     }
 
+    /// Its stored form, made again.
+    pub fn encode(&self) -> Vec<u8> {
+        self.contents.encode_as(self.version)
+    }
+
     pub fn facts(&self) -> &Facts {
         &self.facts
     }

@@ -14,12 +14,12 @@ use contrail_engine::{BlobId, Config, Engine, Library, NodeId, QueryId, Source, 
 use contrail_oracle::Plan;
 use contrail_query::{Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{
-    Error, Lineage, Messages, Notice, Options, Recording, RecordingId, TrafficReader,
-    record_continuously,
+    Error, Lineage, MANIFEST_NAME, Messages, Notice, Options, Recording, RecordingId,
+    TrafficReader, record_continuously,
 };
 use contrail_testkit::{Guest, random_query};
 use futures::{executor::block_on, future::join_all};
-use object_store::{ObjectStore, memory::InMemory, prefix::PrefixStore};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, prefix::PrefixStore};
 use tokio::task::block_in_place;
 
 use crate::{answer, config, link};
@@ -192,4 +192,22 @@ async fn queries_link_only_milestones_and_read_their_graphs_where_those_suffice(
     assert!(check(&engine, length, &first_outputs(outputs)).await);
     assert!(!check(&engine, length, &first_outputs(outputs + 1)).await);
     assert_eq!(missing_graph().await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_length_is_answered_though_its_folder_has_grown_since_it_was_opened() {
+    let run = block_in_place(|| Run::record(0));
+    let (opened, newest) = (&run.lengths[1].0, &run.lengths.last().unwrap().0);
+    let query = Query::from_json(br#"{"policy": "table"}"#).unwrap();
+    let ask = async || {
+        let engine = Engine::local(config(2, None), opened.clone(), None).unwrap();
+        answer(&engine, 0, opened, &query).await.0
+    };
+    let before = ask().await;
+    let chunks = newest.manifest().chunks().into_iter().map(|chunk| chunk.name());
+    for name in chunks.chain([MANIFEST_NAME.into()]) {
+        let object = newest.store().get(&name.as_str().into()).await.unwrap();
+        opened.store().put(&name.into(), object.bytes().await.unwrap().into()).await.unwrap();
+    }
+    assert_eq!(ask().await, before);
 }
