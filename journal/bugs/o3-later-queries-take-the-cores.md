@@ -19,6 +19,8 @@ A smaller window while the query gives way gained it under a tenth, and refused 
 
 **What is left.** A `bulk` query and a link have only the ordinary floor, since such work is promised to give way to narrow queries.
 
+One user's unbroken stream of `batch` queries is spared query by query. Beside eight users' floods of narrow ones, it had 55 to 80% of the cores on the simulated clock.
+
 **Still open.** The queries that are admitted before any overload shows weigh too much beside a short one: 10 s become 13 to 14, where they became 21. And a stream that is too thin to be refused still takes up to half of the cores.
 `later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth` is expected to fail. It also wants five narrow queries answered meanwhile, as its neighbour does. Those and the wide one are 75 to 76 core-seconds, and the six cores have 74.8 in the time allowed.
 On real processes, in one round, a query of 5.4 s took 10.4 s beside three times the full load, and 15 s beside the full load.

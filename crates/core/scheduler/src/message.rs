@@ -119,6 +119,8 @@ pub(crate) struct JobOrder {
     pub(crate) is_cold: bool,
     /// Whether it is a read of a graph that has cost enough to keep others waiting.
     pub(crate) is_expensive: bool,
+    /// How many it could use, if it had the tasks.
+    pub(crate) cores: u64,
     /// [`Admission::Ask`] makes this worker decide whether the job is admitted.
     pub(crate) admission: Admission,
 }

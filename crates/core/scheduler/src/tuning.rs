@@ -168,6 +168,8 @@ pub(crate) const WIDE_READ_LASTS_MIN: Duration = Duration::from_millis(250);
 pub(crate) const CHEAP_READS_DECAY: f64 = 0.9;
 /// A read is admitted after this long, if those before it have still not shown what they cost.
 pub(crate) const VERDICT_WAITS_MAX: u64 = 30;
+/// A read of few parts counts as at least this much of a job, since each of its workers keeps track of it.
+pub(crate) const JOB_WIDTH_MIN: f64 = 0.5;
 /// An unused window returns to its first size after this long.
 pub(crate) const WINDOW_RESETS_AFTER: u64 = 50;
 

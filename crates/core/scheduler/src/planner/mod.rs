@@ -361,9 +361,10 @@ impl Planner {
         self.record_events(context);
         self.choose_light_job();
         self.claim_room(context);
-        let jobs = &self.jobs;
-        let jobs_for =
-            |worker| jobs.iter().filter_map(|(&id, job)| job.order_for(id, worker)).collect();
+        let (jobs, cores) = (&self.jobs, self.workers.cores(context));
+        let jobs_for = |worker| {
+            jobs.iter().filter_map(|(&id, job)| job.order_for(id, worker, cores)).collect()
+        };
         self.workers.send_orders(self.scope, jobs_for, context);
         for id in ids {
             if std::mem::take(&mut self.jobs.get_mut(&id).expect("it is listed").must_report) {
@@ -711,7 +712,7 @@ impl JobEntry {
         (self.tier(), self.ticket)
     }
 
-    fn order_for(&self, id: JobId, worker: NodeId) -> Option<JobOrder> {
+    fn order_for(&self, id: JobId, worker: NodeId, cores: u64) -> Option<JobOrder> {
         let admission = match self.phase {
             JobPhase::Running => Admission::Granted,
             JobPhase::Asking(judge) if judge == worker => Admission::Ask,
@@ -727,6 +728,7 @@ impl JobEntry {
             ticket,
             is_cold,
             is_expensive,
+            cores,
             admission,
         })
     }

@@ -24,9 +24,9 @@ use crate::{
     Class, Job, JobId, Method, UserId,
     peer::Context,
     tuning::{
-        LIKELY_EXPENSIVE_FROM, ONE_PART_READS_WINDOW, OVERBOOKING_FACTOR, READ_COST_WEIGHT,
-        RECORDINGS_WINDOW, REFUSALS_DECAY, REFUSALS_IN_OVERLOAD, VERDICT_WAITS_MAX,
-        WINDOW_RESETS_AFTER, WindowSize, jobs_window,
+        JOB_WIDTH_MIN, LIKELY_EXPENSIVE_FROM, ONE_PART_READS_WINDOW, OVERBOOKING_FACTOR,
+        READ_COST_WEIGHT, RECORDINGS_WINDOW, REFUSALS_DECAY, REFUSALS_IN_OVERLOAD,
+        VERDICT_WAITS_MAX, WINDOW_RESETS_AFTER, WindowSize, jobs_window,
     },
     units::Tick,
 };
@@ -58,8 +58,11 @@ struct Place {
     read: Option<Read>,
     /// The chance that the read is expensive.
     expense: f64,
+    /// Less than one for a read that has few parts for the cores that it could use.
+    width: f64,
     /// It has work left here, and has not shown yet whether it is expensive.
     is_in_doubt: bool,
+    awaits_verdict: bool,
     /// It is new, and would go ahead of an accepted query that has given way enough.
     would_overtake: bool,
 }
@@ -115,7 +118,8 @@ impl Worker {
                 (claim.is_admitted, claim.awaits_verdict) = (is_admitted, false);
                 (claim.since, session.must_report) = (context.now, true);
             }
-            places.extend(claim.has_place().then_some(new));
+            let awaits_verdict = claim.awaits_verdict;
+            places.extend(claim.has_place().then_some(Place { awaits_verdict, ..new }));
         }
     }
 
@@ -160,7 +164,9 @@ impl Worker {
             let idle_for = context.now.since(claim.since);
             // The tasks of a job that has just been admitted may be on their way.
             let is_busy = busy.contains(&id) || (idle_for <= 1 && !claim.is_expensive);
-            let may_be_busy_elsewhere = !claim.job.is_one_task() && idle_for <= WINDOW_RESETS_AFTER;
+            // The fewer its parts, the less it says that none is here.
+            let may_be_busy_elsewhere = !claim.job.is_one_task()
+                && idle_for as f64 * claim.width <= WINDOW_RESETS_AFTER as f64;
             // A read that sinks keeps its place, or nothing would bound the wait of those like it.
             if claim.gate() != class || (claim.is_expensive && !is_busy && !may_be_busy_elsewhere) {
                 (place.read, place.expense) = (None, 0.0);
@@ -194,6 +200,11 @@ impl Place {
     fn is_likely_cheap(&self) -> bool {
         self.expense < LIKELY_EXPENSIVE_FROM
     }
+
+    /// What it takes of its window of reads. One that waits costs nothing, and keeps out only those that would wait in vain.
+    fn weight(&self) -> f64 {
+        if self.awaits_verdict && self.is_likely_cheap() { 0.0 } else { self.expense * self.width }
+    }
 }
 
 impl Gate {
@@ -219,7 +230,9 @@ impl Gate {
             cold_recording: claim.is_cold.then_some(claim.job.series.run),
             read,
             expense: read.map_or(0.0, chance),
+            width: claim.width,
             is_in_doubt: !claim.is_expensive,
+            awaits_verdict: claim.awaits_verdict,
             would_overtake: false,
         }
     }
@@ -267,7 +280,10 @@ impl Gate {
         if !self.admits(places, new, now) {
             return Some(false);
         }
-        let has_seen_expense = now > came_at && new.expense >= READ_COST_WEIGHT;
+        let is_news =
+            new.read.is_some_and(|read| self.costs.has_been_expensive_since(read, came_at));
+        let has_seen_expense = now > came_at
+            && (!new.is_likely_cheap() || (is_news && new.expense >= READ_COST_WEIGHT));
         let is_wary = has_seen_expense || !new.is_likely_cheap();
         // Those that are in doubt for so long may only be waiting for the store.
         let is_overdue = !is_wary && now.since(came_at) >= VERDICT_WAITS_MAX;
@@ -284,7 +300,7 @@ impl Gate {
         let room = self.windows[window_of(read)].size + self.costs.recent_cheap(read);
         let equals = self.of_equals(places, new.user);
         let counts = |one: &&Place| one.read == new.read && (one.is_in_doubt || is_wary);
-        equals.iter().filter(counts).count() < room
+        equals.iter().filter(counts).map(|one| one.width).sum::<f64>() < room as f64
     }
 
     fn of_equals(&self, places: &[Place], user: UserId) -> Vec<Place> {
@@ -302,9 +318,10 @@ fn taken(places: &[Place]) -> [usize; WINDOWS] {
     let recordings = BTreeSet::from_iter(places.iter().filter_map(|place| place.cold_recording));
     let reads = |window: usize| {
         let reads = places.iter().filter(|place| place.read.map(window_of) == Some(window));
-        reads.map(|place| place.expense).sum::<f64>().round() as usize
+        reads.map(Place::weight).sum::<f64>().round() as usize
     };
-    let jobs = places.iter().filter(|place| place.is_in_class).count();
+    let in_class = places.iter().filter(|place| place.is_in_class);
+    let jobs = in_class.map(|place| place.width.max(JOB_WIDTH_MIN)).sum::<f64>() as usize;
     [jobs, recordings.len(), reads(ONE_PART_READS), reads(MANY_PART_READS)]
 }
 

@@ -101,6 +101,8 @@ struct Claim {
     tier_on_disk: (Class, u32),
     is_cold: bool,
     is_expensive: bool,
+    /// See [`reads::width`].
+    width: f64,
     is_admitted: bool,
     awaits_verdict: bool,
     /// When it came, had its verdict, or last had work here.
@@ -344,7 +346,8 @@ impl Worker {
     }
 
     fn take_job(&mut self, session: SessionId, order: JobOrder, context: &Context) {
-        let JobOrder { id, job, class, tier, ticket, is_cold, is_expensive, admission } = order;
+        let JobOrder { id, job, class, tier, ticket, is_cold, is_expensive, cores, admission } =
+            order;
         self.last_ticket = self.last_ticket.max(ticket);
         if let Some(claim) = self.session(session).jobs.get_mut(&id) {
             let was_expensive = std::mem::replace(&mut claim.is_expensive, is_expensive);
@@ -364,6 +367,7 @@ impl Worker {
                 earlier.map_or(((ticket, id), ticket), |one| (one.arrival, one.turn));
             let (is_admitted, awaits_verdict, since) = (true, false, context.now);
             let mut claim = Claim {
+                width: reads::width(&job, cores),
                 job,
                 class,
                 tier,

@@ -7,14 +7,14 @@ use contrail_query::Policy;
 use crate::{
     Job, JobId, Method,
     peer::Context,
-    tuning::{CHEAP_READS_DECAY, READ_COST_WEIGHT, WINDOW_RESETS_AFTER},
+    tuning::{CHEAP_READS_DECAY, READ_COST_WEIGHT, RECORDINGS_WINDOW, WINDOW_RESETS_AFTER},
     units::Tick,
 };
 
 /// The shape of a job that reads a linked graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Read {
-    /// It takes one core of this node. Any other takes all cores, as a replay does.
+    /// It takes one core of this node. Any other takes cores of many nodes, as a replay does.
     pub(super) is_one_part: bool,
     /// Its sources are its narrow end. What they reach is far more varied than where a sink comes from.
     is_forward: bool,
@@ -30,6 +30,18 @@ struct Cost {
     /// A count that decays with time.
     recent_cheap: f64,
     seen_at: Tick,
+    expensive_at: Option<Tick>,
+}
+
+/// How much of one place in its window a read takes, if it could use `cores`. Reads of few parts fill the first size of
+/// that window once they have a part for each core.
+pub(super) fn width(job: &Job, cores: u64) -> f64 {
+    match &job.method {
+        Method::Read { parts, .. } if parts.len() > 1 => {
+            ((parts.len() * RECORDINGS_WINDOW[1]) as f64 / cores as f64).min(1.0)
+        }
+        _ => 1.0,
+    }
 }
 
 impl Read {
@@ -55,6 +67,11 @@ impl Costs {
         cost.expensive_part += READ_COST_WEIGHT * (f64::from(is_expensive) - cost.expensive_part);
         cost.recent_cheap += f64::from(!is_expensive);
         cost.seen_at = now;
+        cost.expensive_at = is_expensive.then_some(now).or(cost.expensive_at);
+    }
+
+    pub(super) fn has_been_expensive_since(&self, read: Read, since: Tick) -> bool {
+        self.0.get(&read).is_some_and(|cost| cost.expensive_at > Some(since))
     }
 
     pub(super) fn expensive_part(&self, read: Read) -> f64 {

@@ -421,11 +421,22 @@ impl Dataflow {
                 || workers.usable(appetite, context.now).contains(&home)
         };
         let worker = home.filter(is_fit).map(|(home, _)| home).or_else(|| {
-            let key = |worker: &NodeId| (load(*worker), *worker != context.id);
-            let usable = workers.usable(appetite, context.now).into_iter();
-            usable.min_by(|one, other| key(one).partial_cmp(&key(other)).expect("loads are finite"))
+            let usable = self.in_order_of_choice(workers.usable(appetite, context.now), context);
+            usable.into_iter().min_by(|one, other| load(*one).total_cmp(&load(*other)))
         })?;
         (is_urgent || load(worker) < TASKS_PER_CORE as f64).then_some(worker)
+    }
+
+    /// This node is first. But reads that leave most workers out each begin elsewhere, or all would crowd the same few.
+    fn in_order_of_choice(&self, mut workers: Vec<NodeId>, context: &Context) -> Vec<NodeId> {
+        let count = workers.len();
+        match &self.job.method {
+            Method::Read { parts, .. } if (2..=count / 2).contains(&parts.len()) => {
+                workers.rotate_left((self.id.query.0 % count as u128) as usize);
+            }
+            _ => workers.sort_by_key(|worker| *worker != context.id),
+        }
+        workers
     }
 
     pub(super) fn start(

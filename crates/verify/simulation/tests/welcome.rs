@@ -1,0 +1,87 @@
+//! A cluster that has room refuses next to nothing.
+
+mod common;
+
+use std::time::Duration;
+
+use contrail_query::Policy;
+use contrail_scheduler::{NodeId, UserId};
+use contrail_simulation::{Cluster, Question, Strategy, Tally};
+use contrail_testkit::open_bug;
+use rand::seq::IndexedRandom;
+
+use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
+
+const WAIT: &str = "from submission to the answer";
+
+/// A graph answers the question, in about three parts if it is narrow and in twelve if it is wide.
+fn linked(seed: u64, size: (usize, u32), strategy: Strategy) -> (Cluster, Vec<NodeId>, Question) {
+    let (mut cluster, nodes) = cluster(seed, size.0, size.1);
+    let question = question(&subject(&mut cluster, 4), 0);
+    cluster.link(nodes[0], &question, u64::MAX);
+    assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+    (cluster, nodes, question.subject.whole_question(Policy::Data, strategy))
+}
+
+/// So many users each ask one linked query whose parts take about three seconds, at any node and moment.
+fn offer(seed: u64, size: (usize, u32), strategy: Strategy, (users, seconds): (u64, u64)) -> Tally {
+    let (mut cluster, nodes, mut question) = linked(seed, size, strategy);
+    cluster.pace.step = Duration::from_secs(6);
+    let within = Duration::from_secs(seconds);
+    let mut moments = Vec::from_iter((0..users).map(|_| cluster.now() + cluster.draw(within)));
+    moments.sort();
+    for (user, moment) in (0..).zip(moments) {
+        cluster.run_for(moment - cluster.now());
+        question.job.user = UserId(user);
+        let node = *nodes.choose(&mut cluster.random).unwrap();
+        cluster.submit(node, &question);
+    }
+    cluster.finish(10 * DEADLINE)
+}
+
+/// No part lasts longer than six seconds, so a longer wait is for a core.
+#[test]
+fn fifty_linked_queries_at_once_are_accepted_and_prompt_on_a_cluster_that_has_cores_for_them() {
+    let tally = check(4, |seed| {
+        let strategy = [Strategy::Backward, Strategy::PruneThenForward][seed as usize % 2];
+        let tally = offer(seed, (25, 32), strategy, (50, seed / 2 * 10));
+        assert_eq!(tally.count("queries answered"), 50);
+        tally
+    });
+    assert!(tally.percentile(WAIT, 90).unwrap() < Duration::from_secs(6).mul_f64(1.2), "{tally}");
+}
+
+/// These 64 cores can take about seven a second.
+#[test]
+fn but_their_wait_does_not_grow_with_the_load_there_either() {
+    let [full, triple] = [
+        check(2, |seed| offer(seed, (16, 4), Strategy::Backward, (200, 30))),
+        check(2, |seed| offer(seed, (16, 4), Strategy::Backward, (600, 30))),
+    ]
+    .map(|tally| tally.percentile(WAIT, 90).unwrap());
+    assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
+}
+
+/// Six cores can take 400 narrow ones in these ten minutes, or 100 wide ones.
+#[test]
+fn at_half_the_full_load_at_most_one_expensive_linked_query_in_a_hundred_is_refused() {
+    let narrow = check(6, |seed| offer(seed, (3, 2), Strategy::Backward, (200, 600)));
+    let wide = check(6, |seed| offer(seed, (3, 2), Strategy::PruneThenForward, (50, 600)));
+    let answered = [narrow, wide].map(|tally| tally.count("queries answered"));
+    open_bug("O127", "are answered", || {
+        assert!(answered[0] >= 1188 && answered[1] >= 297, "{answered:?} are answered");
+    });
+}
+
+#[test]
+fn a_burst_of_cheap_linked_queries_is_accepted_straight_after_one_expensive_one() {
+    check(12, |seed| {
+        let (mut cluster, nodes, question) = linked(seed, (3, 2), Strategy::Backward);
+        let cheap = std::mem::replace(&mut cluster.pace.step, Duration::from_secs(6));
+        admit(&mut cluster, nodes[0], &question);
+        cluster.await_endings(DEADLINE);
+        cluster.pace.step = cheap;
+        let queries = [(); 50].map(|()| cluster.submit(nodes[0], &question));
+        finish_with_answers(cluster, &queries)
+    });
+}
