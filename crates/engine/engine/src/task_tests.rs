@@ -210,7 +210,9 @@ async fn await_replacement_after(calls: impl Iterator<Item = Call>) -> bool {
     let (id, engine) = engine_sending(frames.collect(), folder.path()).await;
     let _run = engine.admit(QueryId(0), id, Query::default(), Source::Replay).await.unwrap();
     let is_replaced = async {
-        while std::fs::read(folder.path().join("starts")).unwrap_or_default().len() < 3 {
+        // Probes that fail are repeated, so the starts alone do not show that the task runs again.
+        let starts = || std::fs::read(folder.path().join("starts")).unwrap_or_default().len();
+        while starts() < 3 || engine.0.statistics().load.tasks_running == 0 {
             tokio::time::sleep(TICK).await;
         }
     };
