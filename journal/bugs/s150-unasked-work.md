@@ -10,4 +10,4 @@ or an upload took a place of its user's, whose next query could then be `busy`.
 **Tests.** In `app/cli/tests/cluster_queries/shares.rs`: `following_a_run_has_a_share_of_its_own_and_ends_with_its_token` and `a_link_behind_a_query_does_not_make_its_users_next_query_busy`. Both failed before.
 
 **Cost.** Each length that is followed takes a lease and two small writes in etcd. One user follows or links four cold runs at once, where a cluster has places for six. In etcd such a share is negative,
-so that a node of an earlier release can end the job; that node counts it as a place of no size.
+so that a node of an earlier release can end the job; that node counts it among the user's jobs, and takes its size off their sum, so it may admit that user more than a share.

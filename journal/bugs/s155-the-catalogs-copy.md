@@ -9,6 +9,11 @@ A deleted claim stays in the copy until it has been cleaned away, and does not c
 
 **Cost.** A cluster with over 16,000 recordings must raise the setting before its users can upload again. Nothing that it has is affected.
 
-**Still open.** An upload pays for its manifest's bytes, but not for their parsed form, which is up to four times as large. Nor does a read of a saved manifest for the names of its chunks. The pool of bodies and
-the one parser of large manifests bound that, at some hundred MiB on a node of 4 GiB: `the_plan_has_room_for_the_manifests_that_requests_parse` is expected to fail. Setting so much aside would leave that node's engine
-a third of its memory. Taking it from the room for open recordings needs one reservation for each request, since saving a length parses a second manifest while it holds the first.
+As in every pool, enough users can fill this one: five who take all that they may keep an account with 1,000 recordings from uploading, until an administrator deletes theirs or raises the setting.
+
+**Still open.** An upload pays for its manifest's bytes, but not for their parsed form. Nor does a read of a saved manifest, for the names of its chunks or for an earlier length. A block of the index has 168 bytes in memory
+and about 60 in a manifest, is copied once as it is parsed, and saving a length makes and parses the length before it too. Two uploads of 31 MiB at once took a front from 0.04 to 0.84 GiB. The pool of bodies, the two loads of
+names and the lines of [S157](s157-restores-read-without-limit.md) bound how many there are. `the_plan_has_room_for_the_manifests_that_requests_parse` is expected to fail.
+
+**Ways that do not work.** One such request needs about 400 MiB, and a node of 4 GiB has under 200 MiB before its engine is at its least. So neither a pool of its own nor the room for open recordings can hold even one.
+A lower limit on manifests would refuse what the format allows, and leave those that are saved already. What remains is to check and cut a manifest in its stored form, without building its lists.

@@ -83,7 +83,7 @@ pub use crate::error::Error;
 pub use crate::labels::LabelChange;
 pub use crate::quota::Quota;
 use crate::reading::ChunkNames;
-use crate::reconciling::Confirmed;
+use crate::reconciling::{Confirmed, Restores};
 pub use crate::retention::heartbeat_period;
 use crate::shared_read::SharedRead;
 pub use crate::shelf::Shelf;
@@ -111,6 +111,7 @@ pub struct Catalog {
     chunk_names: ChunkNames,
     check_step: Duration,
     confirmed: Confirmed,
+    restores: Restores,
     emptying: Emptying,
 }
 
@@ -144,6 +145,7 @@ impl Catalog {
             chunk_names,
             check_step,
             confirmed: Confirmed::new(),
+            restores: Restores::new(),
             emptying: Emptying::default(),
         }
     }

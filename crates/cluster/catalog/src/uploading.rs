@@ -18,7 +18,7 @@ use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, Upl
 const OPEN_UPLOADS_PER_USER_MAX: usize = 256;
 const CHECKS_AT_ONCE: usize = 64;
 /// That of a recording of 100 GB is about half of this.
-const USUAL_MANIFEST_BYTES_MAX: usize = 2 << 20;
+pub(crate) const USUAL_MANIFEST_BYTES_MAX: usize = 2 << 20;
 
 /// Who asks for a change.
 #[derive(Clone, Debug)]

@@ -17,8 +17,16 @@ pub(super) const KEPT_MAX: usize = 64;
 #[derive(Debug)]
 pub(super) struct Ledger {
     capacity_bytes: u64,
+    reserve: Reserve,
     places: Mutex<HashMap<Key, Place>>,
     pub(super) changed: Notify,
+}
+
+/// The last of the room, which is only for recordings that are loaded within `limit_bytes`.
+#[derive(Debug)]
+pub(super) struct Reserve {
+    pub(super) bytes: u64,
+    pub(super) limit_bytes: u64,
 }
 
 /// A recording, and the limit within which it is loaded.
@@ -52,8 +60,9 @@ enum Stage {
 }
 
 impl Ledger {
-    pub(super) fn new(capacity_bytes: u64) -> Arc<Ledger> {
-        Arc::new(Ledger { capacity_bytes, places: Mutex::default(), changed: Notify::new() })
+    pub(super) fn new(capacity_bytes: u64, reserve: Reserve) -> Arc<Ledger> {
+        let (places, changed) = Default::default();
+        Arc::new(Ledger { capacity_bytes, reserve, places, changed })
     }
 
     /// `None` if the user has no room. If the recording must be loaded, that is charged `load_bytes`,
@@ -118,7 +127,8 @@ impl Ledger {
             own += if place.holders.contains_key(&user) { place.bytes } else { 0 };
         }
         let fits = |stays_free| own == 0 || own + bytes <= stays_free;
-        self.capacity_bytes.checked_sub(in_use).is_some_and(fits)
+        let withheld = if key.1 > self.reserve.limit_bytes { self.reserve.bytes } else { 0 };
+        self.capacity_bytes.checked_sub(in_use + withheld).is_some_and(fits)
     }
 
     fn evict(&self, places: &mut HashMap<Key, Place>) {

@@ -18,7 +18,7 @@ use futures::FutureExt;
 use object_store::ObjectStore;
 use tokio::time::timeout;
 
-use self::ledger::{Hold, KEPT_MAX, Key, Ledger, Load};
+use self::ledger::{Hold, KEPT_MAX, Key, Ledger, Load, Reserve};
 use self::objects::{Cached, Named, Source, foreign_manifest};
 use crate::Catalog;
 use crate::state::lengths_key;
@@ -28,9 +28,11 @@ const LINEAGE_KEPT_FOR: Duration = Duration::from_secs(600);
 const DELETION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 /// Planning holds a recording for less than this.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(1);
-/// The memory has this many parts: for the heaviest recording, a second user's, and a load's buffers.
-const PARTS: u64 = 2 * PARTS_OF_THE_HEAVIEST + 1;
+/// The memory has this many parts: for the heaviest recording, a second user's, a load's buffers, and light ones.
+const PARTS: u64 = 2 * PARTS_OF_THE_HEAVIEST + 1 + PARTS_FOR_LIGHT_ONES;
 const PARTS_OF_THE_HEAVIEST: u64 = 4;
+/// Only recordings within the first limit get these, or two users could keep all others out.
+const PARTS_FOR_LIGHT_ONES: u64 = 2;
 /// A recording's weight is known only once it is loaded. So it is loaded within these parts of the
 /// heaviest, one after another.
 const LIMIT_DIVISORS: [u64; 3] = [8, 2, 1];
@@ -49,11 +51,16 @@ impl Shelf {
     /// `memory_bytes` is for all recordings: those being loaded, in use, and kept.
     pub fn new(catalog: Catalog, chunks: ChunkCache, cores: u32, memory_bytes: u64) -> Shelf {
         let lineages = moka::future::Cache::builder().max_capacity(LINEAGES_MAX);
+        let part_bytes = memory_bytes / PARTS;
+        let reserve = Reserve {
+            bytes: part_bytes * PARTS_FOR_LIGHT_ONES,
+            limit_bytes: part_bytes * PARTS_OF_THE_HEAVIEST / LIMIT_DIVISORS[0],
+        };
         Shelf {
             source: Source::new(catalog, chunks, cores),
-            ledger: Ledger::new(memory_bytes),
+            ledger: Ledger::new(memory_bytes, reserve),
             lineages: lineages.time_to_idle(LINEAGE_KEPT_FOR).build(),
-            part_bytes: memory_bytes / PARTS,
+            part_bytes,
             user: 0,
         }
     }

@@ -28,6 +28,9 @@ pub(crate) struct Hesitant {
     pub(crate) barrier: RwLock<()>,
     pub(crate) reads_begun: AtomicUsize,
     pub(crate) paths_read: Mutex<Vec<Path>>,
+    /// Reads of the bytes of an object whose path has this never end.
+    pub(crate) unreadable: Mutex<Option<&'static str>>,
+    pub(crate) reads_stuck: AtomicUsize,
     /// Removals of an object whose path has this never end.
     pub(crate) unremovable: Mutex<Option<&'static str>>,
     pub(crate) removals_stuck: Arc<AtomicUsize>,
@@ -67,6 +70,11 @@ impl ObjectStore for Hesitant {
         self.reads_begun.fetch_add(1, Ordering::Relaxed);
         self.paths_read.lock().unwrap().push(path.clone());
         drop(self.barrier.read().await);
+        let part = *self.unreadable.lock().unwrap();
+        if !how.head && part.is_some_and(|part| path.as_ref().contains(part)) {
+            self.reads_stuck.fetch_add(1, Ordering::Relaxed);
+            std::future::pending::<()>().await;
+        }
         hesitate(self.objects.get_opts(path, how)).await
     }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use contrail_catalog::{Catalog, Error, Quota, Shelf};
+use contrail_catalog::{Catalog, Choice, Error, Quota, Shelf};
 use contrail_recording::{ChunkHash, MANIFEST_NAME, Recording};
 use contrail_store::ChunkCache;
 use futures::StreamExt;
@@ -107,6 +107,55 @@ async fn a_user_whose_share_is_full_holds_up_no_other_and_no_task_and_then_has_a
     assert!(tokio::time::timeout(Duration::from_secs(3), &mut accepted).await.is_err());
     drop((held, bobs));
     assert_eq!(accepted.await.unwrap().id(), second);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn users_who_hold_heavy_recordings_leave_room_for_a_light_one() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let heavy = upload_programs(catalog, 2, 4 << 20).await;
+    let [middling, light] = [1 << 20, 1 << 10].map(|bytes| Sample::with_program_of(bytes, 1));
+    middling.upload(catalog).await.unwrap();
+    light.upload(catalog).await.unwrap();
+    let weight = shelf(catalog, 1 << 30).0.open(heavy[0].id).await.unwrap().memory_bytes();
+    let (shelf, _folder) = shelf(catalog, Shelf::memory_for(weight + 4096));
+
+    let mut held = Vec::new();
+    for (user, id) in (1..).zip([heavy[0].id, heavy[1].id, middling.id, middling.id]) {
+        held.extend(shelf.for_user(user).open(id).await);
+    }
+    assert!(held.len() >= 2);
+    shelf.for_user(0).open(light.id).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_few_requests_at_once_read_a_manifest_that_etcd_lacks() {
+    let fixture = Fixture::start().await;
+    let (Fixture { catalog, store, .. }, lengths) = (&fixture, Sample::lengths(0, 2));
+    let upload = lengths[0].begin_run(catalog).await;
+    let backup = fixture.back_up().await;
+    lengths[1].send(catalog, upload).await.unwrap();
+    fixture.restore(backup).await;
+
+    *store.unreadable.lock().unwrap() = Some("/growing/");
+    let (ada, choice) = (user("ada"), Choice::default());
+    let stuck = || store.reads_stuck.load(Ordering::Relaxed);
+    let begun = async {
+        while stuck() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        // Reads that have not begun by then can only make the count smaller.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        stuck()
+    };
+    tokio::select! {
+        _ = join_all((0..32).map(|_| catalog.choose(lengths[0].id, &choice, &ada))) => {
+            panic!("none has read the manifest");
+        }
+        begun = begun => assert!(begun <= 4, "{begun} were reading the manifest at once"),
+    }
+    *store.unreadable.lock().unwrap() = None;
+    catalog.rebuild().await.unwrap();
+    lengths[1].assert_whole(catalog).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
