@@ -10,4 +10,4 @@ Two users can still keep out recordings that are heavier than that.
 
 **Test.** `cluster/catalog/tests/catalog/memory.rs` `users_who_hold_heavy_recordings_leave_room_for_a_light_one`, which failed before.
 
-**Cost.** The engine of a node of 4 to 16 GiB has 64 MiB less. So that larger nodes keep theirs, their heaviest recording has 1/152 of their memory, and not 1/128.
+**Cost.** The engine of a node of 4 to 16 GiB has 64 MiB less. So that larger nodes keep theirs, their heaviest recording has 1/160 of their memory, and not 1/128.

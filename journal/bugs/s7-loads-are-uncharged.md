@@ -13,7 +13,7 @@ within the task's reservation. A large answer or an on-demand read no longer kee
 **Tests.** In `cluster/catalog/tests/catalog/memory.rs`: `recordings_that_are_in_use_stay_within_the_memory_for_open_ones` (it failed before), `a_user_whose_share_is_full_holds_up_no_other_and_no_task_and_then_has_a_turn`,
 `only_a_few_recordings_are_loaded_at_once_and_heavy_ones_still_open` (24 before), and `stray_chunks_for_a_saved_recording_share_one_reading_of_its_manifest` (20 readings before).
 
-**Cost.** A heavy recording is read up to three times when it is opened, and one user loads three recordings at a time. The heaviest that a node opens is 1/152 of its memory, where it was 1/64; it is still at least 128 MiB. See also [S156](s156-two-users-fill-the-shelf.md).
+**Cost.** A heavy recording is read up to three times when it is opened, and one user loads three recordings at a time. The heaviest that a node opens is 1/160 of its memory, where it was 1/64; it is still at least 128 MiB. See also [S156](s156-two-users-fill-the-shelf.md).
 
 **Attempts that failed.** Limiting only the loads left the recordings in use uncounted. Refusing to open one more would have failed the tasks of accepted queries, and letting those wait would have let one endless query
 on a heavy recording stop every other on its workers.

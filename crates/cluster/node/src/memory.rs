@@ -53,7 +53,7 @@ impl MemoryPlan {
         let part = |divisor: u64, least_mib: u64| (memory / divisor).max(least_mib * MIB);
         MemoryPlan {
             chunks: part(64, 0),
-            open_recordings: Shelf::memory_for(part(152, 128)),
+            open_recordings: Shelf::memory_for(part(160, 128)),
             catalog: Limits::default().recordings_per_cluster * BYTES_PER_CLAIM,
             answer_writers: part(64, 120),
             lingering_answers: part(512, 16),
