@@ -18,6 +18,7 @@ Any supervisor takes the next step, one at a time (`turns.rs`). So storage hosts
 **Tests.** `a_daemon_that_joins_on_an_old_disk_without_a_start_undoes_no_write`, `an_old_disk_whose_fellow_witnesses_die_as_it_joins_undoes_no_write`,
 `a_daemon_that_runs_on_with_an_old_memory_is_no_witness`, `a_daemon_that_was_only_taken_for_dead_is_still_a_witness`, `a_joining_that_is_cut_short_leaves_no_daemon_held_up`.
 The first used to wait until the store served from the old disk, which is the loss itself. It now waits for that or for the refusal. No test restores a real memory: one resets the count.
+Without `noup` the first fails with 404, and without `nodown` the second does.
 
 **Cost.**
 - A daemon that was wrongly marked down needs its supervisor to rejoin, which takes about a second more.
@@ -30,5 +31,7 @@ The first used to wait until the store served from the old disk, which is the lo
 - Watching the witnesses during the boot (L50) only shortens the second case.
 - Taking every daemon for a suspect by the monitors' old maps alone (tried): when the note of the settled epoch was missing, daemons that had long served were sent back to wait.
 - A counter on the disk, in seconds (reasoned): it misses the last second's writes, and says nothing of what to do with a disk that is known to be old.
+
+**Later.** The fix caused three stalls, L105 to L107.
 
 **Not covered.** See L100.

@@ -22,8 +22,8 @@ const OPEN_GATE_LIMIT: Duration = Duration::from_secs(10);
 /// A daemon that is held up may be half alive, and the reason why the store does not settle. So
 /// all are released after this time, and after twice as long at each further attempt.
 const HOLD_LIMIT: Duration = Duration::from_secs(45);
-/// Time for the monitors to mark such a daemon down.
-const RELEASE_TIME: Duration = Duration::from_secs(2);
+/// Time for its neighbours to [repeat their reports](super::news), and for the monitors to act.
+const RELEASE_TIME: Duration = Duration::from_secs(7);
 
 #[derive(Debug)]
 pub(super) struct Admission {

@@ -39,6 +39,17 @@ enum Stage {
 struct Life {
     first: u64,
     latest: u64,
+    /// It has asked to join again, and may have done so unseen.
+    has_applied: bool,
+}
+
+impl Life {
+    /// Whether no other process has joined as this daemon since. One that had would have been given
+    /// another `gate`.
+    fn is_the_last_to_join(self, up_from: Option<u64>, gate: Option<&Gate>) -> bool {
+        let has_the_gate = gate.is_some_and(|gate| gate.intact_since == Some(self.first));
+        Some(self.latest) == up_from || self.has_applied && has_the_gate
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -96,9 +107,12 @@ impl Applicant {
         announcements::announce(&session, &map, self.id, self.standing)?;
         let writes = tallies::writes_in(&setup.tell(&self.socket, &tallies::question())?)?;
         let up_from = map.daemon(self.id).map(|daemon| daemon.up_from);
-        self.life.take_if(|life| {
-            Some(life.latest) != up_from || noted.has_forgotten(self.id, life.first, writes)
+        let gates = gates::read(&session)?;
+        let intact = self.life.filter(|life| {
+            life.is_the_last_to_join(up_from, gates.get(&self.id))
+                && !noted.has_forgotten(self.id, life.first, writes)
         });
+        self.life = intact.map(|life| Life { has_applied: true, ..life });
         let request = Request { id: self.id, intact_since: self.life.map(|life| life.first) };
         let view = admission.step(&session, Some(request))?;
         Ok(unless_missing(&view, &plan::awaited_by(&view, request), Phase::Joining))
@@ -110,7 +124,8 @@ impl Applicant {
             gates::set(&session, CLOSED, &BTreeSet::from([self.id]))?;
             let latest =
                 Map::read(&session)?.daemon(self.id).context("it is not in the map")?.up_from;
-            self.life = Some(Life { first: self.life.map_or(latest, |life| life.first), latest });
+            let first = self.life.map_or(latest, |life| life.first);
+            self.life = Some(Life { first, latest, has_applied: false });
             (self.stage, self.standing) = (Stage::Joined, Standing::Waiting);
         }
         let view = admission.step(&session, None)?;

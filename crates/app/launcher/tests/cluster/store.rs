@@ -93,13 +93,9 @@ impl Store {
         names.iter().for_each(|name| self.cluster.begin_start(name).unwrap());
     }
 
-    /// Returns once the daemons have started. They can join when the flag `noup` is unset.
+    /// Returns once the daemons are admitted. They join when the flag `noup` is unset.
     fn begin_start_without_joining(&self, names: &[&str]) {
-        // Under `noup`, a false alarm about a running daemon would last.
-        self.ceph("osd set", "key=nodown");
-        self.ceph("osd set", "key=noup");
-        self.begin_start(names);
-        names.iter().for_each(|name| _ = self.await_pid(name));
+        self.admit_without_joining(names);
         self.ceph("osd unset", "key=nodown");
     }
 

@@ -1,12 +1,13 @@
 //! Storage daemons that join with no start before it, or at the worst moment.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::os::unix::net::UnixStream;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{Child, Command};
 
 use contrail_launcher::Role;
 use contrail_settings::{COPIES_ASKED_KEY, COPIES_CONFIRMED_KEY};
+use contrail_testkit::open_bug;
 use serde_json::{Value, json};
 
 use super::{DISKS, OBJECTS, SETTLED_KEY, Store};
@@ -34,13 +35,39 @@ fn command_of(pid: u32) -> Command {
     command
 }
 
+fn socket_of(pid: u32) -> String {
+    format!("/proc/{pid}/cwd/daemon.socket")
+}
+
 /// Asks a storage daemon through the socket in its folder.
 fn tell(pid: u32, request: &Value) -> std::io::Result<String> {
-    let mut socket = UnixStream::connect(format!("/proc/{pid}/cwd/daemon.socket"))?;
+    tell_at(&socket_of(pid), request)
+}
+
+fn tell_at(socket: &str, request: &Value) -> std::io::Result<String> {
+    let mut socket = UnixStream::connect(socket)?;
     socket.write_all(format!("{request}\0").as_bytes())?;
     let mut length = [0; 4];
     socket.read_exact(&mut length)?;
     std::io::read_to_string(socket.take(u32::from_be_bytes(length).into()))
+}
+
+/// Answers in the place of a daemon that takes itself for active, until it is told to leave its monitor.
+fn await_order_to_connect_anew(pid: u32) {
+    const ANSWER: &[u8] = b"\0\0\0\x12{\"state\":\"active\"}";
+    let listener = UnixListener::bind(socket_of(pid)).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let is_order = |mut socket: UnixStream| {
+        let mut request = Vec::new();
+        // Either call fails only if the supervisor has given up waiting, and then it asks again.
+        let _ = BufReader::new(&socket).read_until(0, &mut request);
+        let _ = socket.write_all(ANSWER);
+        let request = String::from_utf8(request).unwrap();
+        assert!(!request.contains("get_latest_osdmap"), "that can block the socket for good");
+        request.contains("config set") && request.contains("mon_client_ping_timeout")
+    };
+    let has_come = || listener.incoming().map_while(Result::ok).any(is_order);
+    eventually("the order", || has_come().then_some(()).ok_or(()));
 }
 
 impl Store {
@@ -66,7 +93,7 @@ impl Store {
 
     /// Returns once only the whole store's flag `noup` keeps the daemons from joining. It also
     /// leaves `nodown` set, so that no false alarm lasts.
-    fn admit_without_joining(&self, names: &[&str]) {
+    pub(super) fn admit_without_joining(&self, names: &[&str]) {
         self.ceph("osd set", "key=nodown");
         self.ceph("osd set", "key=noup");
         self.begin_start(names);
@@ -105,6 +132,33 @@ impl Store {
     fn make_forget_its_writes(&self, name: &str) {
         tell(self.await_pid(name), &json!({ "prefix": "perf reset", "var": "osd" })).unwrap();
     }
+
+    /// Stands in for a cut between the daemon and its neighbours, while the monitors hear all.
+    fn make_ignore_heartbeats(&self, name: &str) {
+        self.set_option(name, "osd_debug_drop_ping_duration", "1000000");
+        self.set_option(name, "osd_debug_drop_ping_probability", "1");
+    }
+
+    fn set_option(&self, name: &str, option: &str, value: &str) {
+        let request = json!({ "prefix": "config set", "var": option, "val": [value] });
+        let answer = tell(self.await_pid(name), &request).unwrap();
+        assert!(answer.contains("success"), "{answer}");
+    }
+
+    /// Keeps every supervisor from acting, for as long as one that has died in its turn would.
+    fn claim_the_turn(&self) {
+        let key = format!("contrail/storage/turn/nobody/{}", rand::random::<u64>());
+        self.ceph("config-key set", &format!("key={key} val=null"));
+    }
+
+    /// Waits until no supervisor has anything left to do for a joining.
+    fn await_calm(&self) {
+        self.await_settled();
+        for name in DISKS {
+            self.await_state(name, "noup", true);
+            self.await_state(name, "nodown", false);
+        }
+    }
 }
 
 /// A machine that is resumed from a snapshot of its memory has a daemon that joins unasked.
@@ -139,12 +193,15 @@ fn an_old_disk_whose_fellow_witnesses_die_as_it_joins_undoes_no_write() {
     old.restore(&store.cluster, "storage-0");
     let joiners = ["storage-0", "storage-3", "storage-4"];
     store.admit_without_joining(&joiners);
+    // No supervisor may be quick enough to send it back, so only Ceph can protect the writes.
+    store.claim_the_turn();
     DISKS[1..3].iter().for_each(|name| store.cluster.pause(name).unwrap());
     store.ceph("osd unset", "key=noup");
     store.ceph("osd in", "ids=0,1,2,3,4");
     let is_held = || store.says("storage-0", WAITING_FOR_WITNESSES);
     let has_joined = || joiners.iter().all(|name| store.says(name, "filling"));
     eventually("joining", || (has_joined() || is_held()).then_some(()).ok_or(()));
+    store.claim_the_turn();
     store.ceph("osd unset", "key=nodown");
     store.kill(&DISKS[1..3]);
     store.await_settled_unless(is_held);
@@ -168,6 +225,34 @@ fn a_daemon_that_runs_on_with_an_old_memory_is_no_witness() {
     store.check(0..OBJECTS);
 }
 
+/// No supervisor acts here, as none does in the seconds between two looks at the counts.
+#[test]
+fn nor_is_it_a_witness_before_a_supervisor_has_looked() {
+    open_bug("L100", "the store went on", || {
+        let store = Store::start();
+        store.write_to_three_disks();
+        DISKS[3..].iter().for_each(|name| store.cluster.start(name).unwrap());
+        store.await_calm();
+        store.have_copies_confirmed();
+        // Or a false alarm would leave the store with too few daemons to go on.
+        store.ceph("osd set", "key=nodown");
+        DISKS.iter().for_each(|name| store.await_state(name, "up", true));
+        let others = format!("ids={},{}", store.id_of("storage-1"), store.id_of("storage-2"));
+        store.claim_the_turn();
+        store.kill(&DISKS[1..3]);
+        store.claim_the_turn();
+        store.make_forget_its_writes("storage-0");
+        store.ceph("osd down", &others);
+        store.ceph("osd in", "ids=0,1,2,3,4");
+        store.ceph("osd out", &others);
+        store.await_settled_unless(|| {
+            store.claim_the_turn();
+            store.says("storage-0", WAITING_FOR_WITNESSES)
+        });
+        assert!(store.says("storage-0", WAITING_FOR_WITNESSES), "the store went on");
+    });
+}
+
 #[test]
 fn a_daemon_that_was_only_taken_for_dead_is_still_a_witness() {
     let store = Store::start();
@@ -183,21 +268,61 @@ fn a_daemon_that_was_only_taken_for_dead_is_still_a_witness() {
     store.check(0..OBJECTS);
 }
 
-/// Only the leading monitor would tell a daemon that is down, and none is connected to it.
+/// Its socket is hidden meanwhile, which stands in for a supervisor that gets no processor.
+#[test]
+fn so_is_one_that_joined_and_was_taken_for_dead_again_before_its_supervisor_looked() {
+    let store = Store::start();
+    store.write_to_three_disks();
+    store.kill(&DISKS[1..3]);
+    let (id, socket) = (store.id_of("storage-0"), socket_of(store.await_pid("storage-0")));
+    let (hidden, gate) = (format!("{socket}.hidden"), format!("flags=noup who=[\"osd.{id}\"]"));
+    store.await_state("storage-0", "up", true);
+    store.await_state("storage-0", "noup", true);
+    store.ceph("osd set", "key=noup");
+    store.ceph("osd down", &format!("ids={id}"));
+    store.await_state("storage-0", "noup", false);
+    fs::rename(&socket, &hidden).unwrap();
+    store.ceph("osd unset", "key=noup");
+    let is_in_state = |state| {
+        let status = tell_at(&hidden, &json!({ "prefix": "status" })).unwrap();
+        if status.contains(state) { Ok(()) } else { Err(status) }
+    };
+    eventually("joining", || {
+        store.ceph("osd unset-group", &gate);
+        is_in_state("active")
+    });
+    // It must try monitors until the leading one tells it that it is down.
+    let set = |option, value| {
+        tell_at(&hidden, &json!({ "prefix": "config set", "var": option, "val": [value] })).unwrap()
+    };
+    set("mon_client_hunt_parallel", "1");
+    set("mon_client_ping_timeout", "0.001");
+    eventually("asking to join again", || {
+        store.ceph("osd set-group", &gate);
+        store.ceph("osd down", &format!("ids={id}"));
+        is_in_state("preboot")
+    });
+    set("mon_client_ping_timeout", "5");
+    fs::rename(&hidden, &socket).unwrap();
+    store.ceph("osd in", "ids=0,1,2,3,4");
+    store.begin_start(&DISKS[3..]);
+    store.await_settled_unless(|| store.says("storage-0", WAITING_FOR_WITNESSES));
+    assert!(!store.says("storage-0", WAITING_FOR_WITNESSES), "it is no longer believed");
+    store.check(0..OBJECTS);
+}
+
+/// The monitors tell a daemon that is down only if it happens to speak to the leading one, so here
+/// none has a reason to speak.
 #[test]
 fn daemons_that_are_all_marked_down_at_once_hear_of_it() {
     let store = Store::start();
     store.start_and_fill(&DISKS);
-    store.kill(&["monitor-0"]);
-    eventually("all to find other monitors", || {
-        let sessions = ["monitor-1", "monitor-2"].map(|name| {
-            tell(store.await_pid(name), &json!({ "prefix": "sessions" })).unwrap_or_default()
-        });
-        let has_found = |id| sessions.concat().contains(&format!("\"osd.{id}\""));
-        (0..DISKS.len()).all(has_found).then_some(()).ok_or(())
-    });
-    store.cluster.start("monitor-0").unwrap();
-    store.await_settled();
+    store.await_calm();
+    store.ceph("osd set", "key=nodown");
+    let options = ["osd_beacon_report_interval", "osd_heartbeat_grace", "mon_client_ping_timeout"];
+    for name in DISKS {
+        options.iter().for_each(|option| store.set_option(name, option, "3600"));
+    }
     store.ceph("osd down", "ids=0,1,2,3,4");
     DISKS.iter().for_each(|name| store.await_state(name, "up", true));
     store.write(0..OBJECTS);
@@ -214,4 +339,59 @@ fn a_joining_that_is_cut_short_leaves_no_daemon_held_up() {
     store.kill(&["storage-0"]);
     store.await_state("storage-0", "noup", true);
     store.await_state("storage-1", "nodown", false);
+}
+
+/// The monitors drop a report about a daemon that is held up, and its neighbours send only one.
+#[test]
+fn a_daemon_that_falls_silent_while_it_is_held_up_is_marked_down_afterwards() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.await_calm();
+    let id = store.id_of("storage-0");
+    let hold = format!("flags=nodown who=[\"osd.{id}\"]");
+    // Or a supervisor would release it at once.
+    store.claim_the_turn();
+    store.ceph("osd set-group", &hold);
+    let last_down = || store.map()["osds"][id]["down_at"].as_u64();
+    let before = last_down();
+    let complaints = |name| {
+        let log = fs::read_to_string(store.cluster.status(name).unwrap().log).unwrap();
+        log.matches(&format!(" osd.{id} since back")).count()
+    };
+    let earlier = DISKS.map(complaints);
+    store.make_ignore_heartbeats("storage-0");
+    // A daemon complains once a second, and has sent its report by the second time.
+    let has_reported = |index: usize| complaints(DISKS[index]) >= earlier[index] + 2;
+    let is_over = || (1..DISKS.len()).all(has_reported) || last_down() > before;
+    eventually("the reports", || is_over().then_some(()).ok_or(()));
+    store.ceph("osd unset-group", &hold);
+    eventually("marking it down", || (last_down() > before).then_some(()).ok_or(()));
+}
+
+/// Daemons now and then connect anew by themselves, so the last test passes in the end without this.
+#[test]
+fn a_supervisor_has_its_daemon_repeat_its_reports_after_a_hold() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.await_calm();
+    let hold = format!("flags=nodown who=[\"osd.{}\"]", store.id_of("storage-1"));
+    let pid = store.await_pid("storage-0");
+    // So the order cannot be given before somebody listens for it.
+    fs::remove_file(socket_of(pid)).unwrap();
+    store.ceph("osd set-group", &hold);
+    store.ceph("osd unset-group", &hold);
+    await_order_to_connect_anew(pid);
+}
+
+/// The same goes for `daemons_that_are_all_marked_down_at_once_hear_of_it`.
+#[test]
+fn a_supervisor_has_its_daemon_ask_whether_it_is_down_in_a_way_that_cannot_block() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.await_calm();
+    let pid = store.await_pid("storage-0");
+    fs::remove_file(socket_of(pid)).unwrap();
+    store.ceph("osd set", "key=noup");
+    store.ceph("osd down", &format!("ids={}", store.id_of("storage-0")));
+    await_order_to_connect_anew(pid);
 }
