@@ -111,6 +111,7 @@ impl Catalog {
         let mut conditions = vec![folder.unchanged()];
         conditions.extend(self.spares_queries(entry.length.id, entry.folder, remover).await?);
         self.store.put(&layout::WRITE_PROBE.into(), PutPayload::new()).await?;
+        self.store_extent(entry.folder, &folder.value, remover.is_none()).await?;
         Ok(conditions)
     }
 

@@ -60,7 +60,7 @@ pub enum Error {
     OverQuota(String),
     #[error(
         "{user} has made {limit} uploads, the deleted ones included, which is all that \
-         `recordings_per_user` allows; ask an administrator"
+         `uploads_per_user` allows; ask an administrator to raise that"
     )]
     TooManyTombstones { user: String, limit: u64 },
     #[error("nothing can be saved, because {0}")]

@@ -36,6 +36,11 @@ pub(crate) fn derived(recording: RecordingId) -> Path {
     format!("{DERIVED}/{recording}").into()
 }
 
+/// The inverse of [`UploadId::renewal`].
+pub(crate) fn renewal_in(path: &Path) -> Option<u64> {
+    path.filename()?.strip_prefix(RENEWAL_PREFIX)?.parse().ok()
+}
+
 impl UploadId {
     pub(crate) fn folder(self) -> Path {
         format!("{FOLDERS}/{self}").into()

@@ -65,6 +65,7 @@ mod state;
 mod tails;
 mod uploading;
 mod verdicts;
+mod witnessing;
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -91,6 +92,7 @@ use crate::space::SpaceTracker;
 use crate::state::{AllFolders, lengths_key, pins_key};
 pub use crate::state::{Entry, Label, Length, UploadId};
 pub use crate::uploading::User;
+use crate::witnessing::Witness;
 
 /// What a node keeps of the names of chunks: for its clients, and for its tasks.
 pub const CHUNK_NAMES_BYTES: u64 = 2 * reading::CHUNK_NAMES_BYTES_MAX;
@@ -106,12 +108,15 @@ pub struct Catalog {
     quota: Quota,
     /// How many recordings all users together may have.
     capacity: u64,
+    /// How many uploads a user may ever make. By default it follows from the quota.
+    uploads_max: Option<u64>,
     space: Arc<SpaceTracker>,
     all_folders: Arc<SharedRead<AllFolders>>,
     chunk_names: ChunkNames,
     check_step: Duration,
     confirmed: Confirmed,
     restores: Restores,
+    witness: Witness,
     emptying: Emptying,
 }
 
@@ -140,12 +145,14 @@ impl Catalog {
             durability,
             quota,
             capacity: Limits::default().recordings_per_cluster,
+            uploads_max: None,
             space,
             all_folders: Arc::new(SharedRead::new()),
             chunk_names,
             check_step,
             confirmed: Confirmed::new(),
             restores: Restores::new(),
+            witness: Witness::new(),
             emptying: Emptying::default(),
         }
     }
@@ -156,6 +163,10 @@ impl Catalog {
 
     pub fn with_capacity(self, recordings: u64) -> Catalog {
         Catalog { capacity: recordings, ..self }
+    }
+
+    pub fn with_uploads_max(self, uploads_max: Option<u64>) -> Catalog {
+        Catalog { uploads_max, ..self }
     }
 
     /// Sets how long one request hashes stored chunks, before it ends as [`Error::Checking`].

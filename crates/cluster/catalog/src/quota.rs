@@ -83,7 +83,8 @@ impl Catalog {
     ) -> Result<(), Error> {
         let counter = self.etcd.get(&tombstones_key(&user.name)).await?;
         let count = counter.map_or(0, |counter| counter.version() as u64) + own.len() as u64;
-        let limit = self.quota.recordings.saturating_mul(TOMBSTONES_PER_RECORDING);
+        let by_default = self.quota.recordings.saturating_mul(TOMBSTONES_PER_RECORDING);
+        let limit = self.uploads_max.unwrap_or(by_default);
         if user.administrator || count < limit {
             return Ok(());
         }

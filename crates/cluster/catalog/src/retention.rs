@@ -11,6 +11,7 @@ use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::layout::renewal_in;
 use crate::state::{CLOCK_KEY, Folder, Seen, absent, number_after, put};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId, User};
 
@@ -78,10 +79,11 @@ impl Catalog {
     /// Makes a renewal outlast a rollback of etcd. Older ones go.
     pub(crate) async fn store_renewal(&self, renewal: &Renewal) -> Result<(), Error> {
         let name = renewal.entry.folder;
-        let path = name.renewal(renewal.number);
-        self.store.put(&path, PutPayload::new()).await?;
         let mut older = self.paths_under(&name.later_labels()).await?;
-        older.retain(|other| (name.renewal(0)..path.clone()).contains(other));
+        older.retain(|path| renewal_in(path).is_some());
+        // A notice may name a greater number, which etcd has lost since the folder was reconciled.
+        let above_all = older.iter().filter_map(renewal_in).max().map_or(0, |newest| newest + 1);
+        self.store.put(&name.renewal(renewal.number.max(above_all)), PutPayload::new()).await?;
         self.remove(older).await
     }
 

@@ -56,6 +56,25 @@ enum Verdict {
 }
 
 impl Catalog {
+    /// For a claim that is about to be doomed. What is acknowledged later must have a number beyond
+    /// the notice's, even if etcd has lost that by then, so the store gets it first. A renewal counts
+    /// only against an expiry.
+    pub(crate) async fn store_extent(
+        &self,
+        name: UploadId,
+        folder: &Folder,
+        is_expiry: bool,
+    ) -> Result<(), Error> {
+        let stored = self.stored_labels(name).await?.extent;
+        if stored.version < folder.label.version {
+            self.store_label(name, &folder.label).await?;
+        }
+        if is_expiry && stored.renewal < folder.renewal {
+            self.store.put(&name.renewal(folder.renewal), PutPayload::new()).await?;
+        }
+        Ok(())
+    }
+
     /// Only for a folder that etcd has doomed.
     pub(crate) async fn give_notice(&self, name: UploadId, folder: &Folder) -> Result<(), Error> {
         let notice = Extent { version: folder.label.version, renewal: folder.renewal };

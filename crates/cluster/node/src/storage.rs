@@ -21,6 +21,7 @@ impl Storage {
         let gateways = Gateways::connect(&settings.store).context("the store's settings")?;
         let catalog = Catalog::new(etcd, Arc::new(gateways.clone()), settings.store.durability)
             .with_quota(Quota::of(&settings.limits))
+            .with_uploads_max(settings.limits.uploads_per_user)
             .with_capacity(settings.limits.recordings_per_cluster);
         let memory = MemoryPlan::of_node(settings);
         let chunks = ChunkCache::open(

@@ -140,6 +140,9 @@ pub struct Limits {
     pub recordings_per_cluster: u64,
     /// How many lengths of continuous runs a user may have. Administrators have no such limit.
     pub lengths_per_user: u64,
+    /// How many uploads a user may ever make, since each leaves a tombstone. With no value, it is
+    /// sixteen times `recordings_per_user`.
+    pub uploads_per_user: Option<u64>,
     /// How long a client may take to show a token, to begin a body, or to read more of a response.
     pub client_timeout_seconds: u64,
     /// A node that makes no progress for this long exits, to be started again.
@@ -175,6 +178,7 @@ impl Default for Limits {
             recordings_per_user: 5000,
             recordings_per_cluster: 16_000,
             lengths_per_user: 250_000,
+            uploads_per_user: None,
             client_timeout_seconds: 30,
             stall_timeout_seconds: 20,
             abandoned_upload_seconds: 86_400,

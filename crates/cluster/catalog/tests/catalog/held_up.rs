@@ -2,6 +2,7 @@
 //! folder gets a new acknowledgement.
 
 use contrail_catalog::{Choice, Error, UploadId};
+use contrail_etcd::{Txn, TxnOp};
 use futures::TryStreamExt;
 use futures::future::{FusedFuture, maybe_done};
 use object_store::path::Path;
@@ -181,6 +182,69 @@ async fn a_late_notice_takes_no_run_that_grew_though_etcd_is_rolled_back_again()
     fixture.store.put(notice, "".into()).await.unwrap();
     fixture.restore(backup).await;
     assert_lasts(&fixture, &lengths[1]).await;
+}
+
+/// A silent run that was once renewed by a clock far ahead, and a backup from before its last heartbeats.
+async fn run_ahead_of_the_clock(
+    fixture: &Fixture,
+    lengths: &[Sample],
+) -> (UploadId, Vec<contrail_etcd::KeyValue>) {
+    let catalog = &fixture.catalog;
+    let upload = lengths[0].begin_run(catalog).await;
+    lengths[1].send_chunks(catalog, upload).await;
+    let far_ahead = format!("labels/{upload}/renewed-{:020}", u64::MAX / 2);
+    fixture.store.put(&far_ahead.into(), "".into()).await.unwrap();
+    catalog.rebuild().await.unwrap();
+    let backup = fixture.back_up().await;
+    for _ in 0..3 {
+        catalog.note_heartbeat(upload, &user("ada")).await.unwrap();
+    }
+    expire(catalog).await;
+    (upload, backup)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_up_expiry_takes_no_new_length_though_some_clock_was_once_far_ahead() {
+    let (mut fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let mut pause = Pause::default();
+    while !pause.is_past_end {
+        fixture.reset().await;
+        let catalog = &fixture.catalog;
+        let (upload, backup) = run_ahead_of_the_clock(&fixture, &lengths).await;
+        let grow = async {
+            fixture.restore(backup).await;
+            lengths[1].finish(catalog, upload).await
+        };
+        if let (_, Ok(_)) = pause.interleave(try_to_expire(catalog), grow).await {
+            assert_lasts(&fixture, &lengths[1]).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_one_that_was_under_way_during_the_rollback() {
+    let (mut fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let mut pause = Pause::default();
+    while !pause.is_past_end {
+        fixture.reset().await;
+        let catalog = &fixture.catalog;
+        let (upload, backup) = run_ahead_of_the_clock(&fixture, &lengths).await;
+        let doom = async {
+            let notices = format!("labels/{upload}/doomed").leak();
+            *fixture.store.unwritable.lock().unwrap() = Some(notices);
+            _ = try_to_expire(catalog).await;
+            *fixture.store.unwritable.lock().unwrap() = None;
+            let doomed = fixture.back_up().await;
+            // In place, since a real rollback leaves each key the revision of its creation.
+            let puts = backup.iter().map(|entry| TxnOp::put(entry.key(), entry.value(), None));
+            fixture.etcd.txn(Txn::new().and_then(Vec::from_iter(puts))).await.unwrap();
+            doomed
+        };
+        if let (Ok(_), doomed) = pause.interleave(lengths[1].finish(catalog, upload), doom).await {
+            fixture.restore(doomed).await;
+            assert_lasts(&fixture, &lengths[1]).await;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,6 +15,7 @@ mod races;
 mod rollback;
 mod space;
 mod tails;
+mod witnessing;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

@@ -210,6 +210,23 @@ async fn the_tombstones_that_a_user_leaves_are_limited() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_user_can_be_allowed_more_uploads_without_more_recordings() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let allowing = |uploads| {
+        catalog.clone().with_quota(Quota { recordings: 1, lengths: 1 }).with_uploads_max(uploads)
+    };
+    let sample = Sample::new(1);
+    for _ in 0..20 {
+        sample.upload(&allowing(Some(20))).await.unwrap();
+        catalog.delete(sample.id, None, &user("ada")).await.unwrap();
+    }
+    let refusal = sample.upload(&allowing(Some(20))).await.unwrap_err();
+    assert!(refusal.to_string().contains("`uploads_per_user`"), "{refusal}");
+    sample.upload(&allowing(Some(30))).await.unwrap();
+    assert!(matches!(Sample::new(2).upload(&allowing(Some(30))).await, Err(Error::OverQuota(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn repeats_of_a_deletion_empty_its_folder_once() {
     let Fixture { catalog, store, .. } = &Fixture::start().await;
     let sample = Sample::new(1);
