@@ -12,7 +12,8 @@ A kept tail names the last length before it that has none, and the next manifest
 An upload's first reply says `takes_tails`, and a recorder that saves in silences refuses to start its guest without that.
 
 **Tests.** `a_tail_outlasts_all_that_an_old_node_does_to_its_folder`, `so_does_one_that_an_old_node_acknowledged`, `a_run_goes_on_without_kin_after_the_store_has_lost_a_tail`, `no_manifest_replaces_a_chunk_that_a_length_before_the_tail_ends_with` and
-`chunks_that_come_after_their_manifest_make_no_false_kin`. The first two imitate the old node. The recorder's refusal was tried only by hand.
+`chunks_that_come_after_their_manifest_make_no_false_kin`. The first two imitate the old node. By hand, a real one shared a run with a new node and then sealed it: all 18 lengths answered exactly, also after the loss of etcd.
+The recorder's refusal was tried only by hand.
 
 **Cost.** A cluster stores each tail twice, and a length with one costs up to five more reads and six more writes. The next length is compared twice. A piped recorder that happens on an old node must be started again.
 

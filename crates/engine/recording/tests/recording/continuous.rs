@@ -13,7 +13,7 @@ use contrail_recording::{
     Traffic, TrafficError, TrafficReader, record_continuously,
 };
 use contrail_testkit::{Guest, echo_elf};
-use futures::executor::block_on;
+use futures::{executor::block_on, future::try_join_all};
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 
 use crate::{failures::FailingStore, message, noise, verify};
@@ -159,10 +159,11 @@ fn every_length_that_is_saved_in_a_silence_replays_and_is_continued_by_all_later
             verify(length).unwrap();
             let Some(prefix) = length.manifest().prefix() else { continue };
             tails += u32::from(prefix.has_tail());
-            for later in &lengths[place + 1..] {
-                let continues = later.manifest().continues(length.id(), &prefix, store.clone());
-                assert!(block_on(continues).unwrap(), "seed {seed}, length {place}");
-            }
+            let continues = lengths[place + 1..]
+                .iter()
+                .map(|later| later.manifest().continues(length.id(), &prefix, store.clone()));
+            let verdicts = block_on(try_join_all(continues)).unwrap();
+            assert!(!verdicts.contains(&false), "seed {seed}, length {place}");
         }
     }
     assert_ne!(tails, 0);
