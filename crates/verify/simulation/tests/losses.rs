@@ -13,6 +13,7 @@ use contrail_scheduler::{Event, Limits, LinkOutcome, NodeId, TICK};
 use contrail_simulation::{
     Cluster, Cut, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm, run_seeds, storm,
 };
+use contrail_testkit::open_bug;
 
 use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
 
@@ -292,30 +293,38 @@ fn a_query_that_stops_its_workers_is_given_up_before_it_has_stopped_each_twice()
 }
 
 /// Stops each node that replays the middle of the run, as it begins or as it gets there, until that is the coordinator.
+fn stop_workers_of_an_epoch(seed: u64, counts_each_planner: bool) -> Tally {
+    let (mut cluster, nodes) = cluster(seed, 8, 1);
+    let subject = subject(&mut cluster, 8);
+    let middle = InstructionCount(subject.instructions() / 16 * 9);
+    let question = question(&subject, 2);
+    let query = admit(&mut cluster, nodes[0], &question);
+    let mut stopped = 0;
+    loop {
+        assert!(
+            cluster.run_until(DEADLINE, |cluster| cluster.replaying(middle, seed >= 12).is_some())
+        );
+        let node = cluster.replaying(middle, seed >= 12).unwrap();
+        if node == nodes[0] {
+            break;
+        }
+        assert!(stopped < 2, "it was given to a third worker");
+        let counts_anew = counts_each_planner && cluster.planner(query) == Some(node);
+        stopped = if counts_anew { 0 } else { stopped + 1 };
+        cluster.strike(Fault::Crash(node));
+    }
+    finish_with_answers(cluster, &[query])
+}
+
 #[test]
 fn an_epoch_that_stops_its_workers_goes_to_its_coordinator_after_two() {
-    check(24, |seed| {
-        let (mut cluster, nodes) = cluster(seed, 8, 1);
-        let subject = subject(&mut cluster, 8);
-        let middle = InstructionCount(subject.instructions() / 16 * 9);
-        let question = question(&subject, 2);
-        let query = admit(&mut cluster, nodes[0], &question);
-        let mut stopped = 0;
-        loop {
-            assert!(
-                cluster
-                    .run_until(DEADLINE, |cluster| cluster.replaying(middle, seed >= 12).is_some())
-            );
-            let node = cluster.replaying(middle, seed >= 12).unwrap();
-            if node == nodes[0] {
-                break;
-            }
-            assert!(stopped < 2, "one planner has given it to a third worker");
-            // A new planner counts anew.
-            stopped = if cluster.planner(query) == Some(node) { 0 } else { stopped + 1 };
-            cluster.strike(Fault::Crash(node));
-        }
-        finish_with_answers(cluster, &[query])
+    check(24, |seed| stop_workers_of_an_epoch(seed, true));
+}
+
+#[test]
+fn it_does_so_even_if_it_stops_its_planner() {
+    open_bug("Q137", "a third worker", || {
+        check(24, |seed| stop_workers_of_an_epoch(seed, false));
     });
 }
 
