@@ -9,3 +9,4 @@
 **Test.** `engine/engine/tests/exactness/main.rs` `a_link_whose_graph_is_deleted_before_it_has_ended_is_not_done`.
 
 **Cost.** One more read of the store for each link. A deletion and a request to link that both fall between that read and the write to etcd which ends the link are still told `done`.
+`contrail link` is not misled by that: it asks again after each link, until it is told of a graph.

@@ -2,6 +2,9 @@
 //!
 //! They lie in the graph's folder under the hash of their bytes, in pieces, and are swept away with
 //! all else that the published graph does not need.
+//!
+//! An item's checksum does not say whose item it is. So the stored bytes are masked with their blob's hash, and
+//! those of another blob in their place come out as damage.
 
 use std::ops::Range;
 
@@ -21,16 +24,28 @@ pub struct Saved {
 const PIECE_BYTES: u64 = 4 << 20;
 
 impl Saved {
+    pub const FOLDER: &str = "unfinished";
+
     pub(crate) fn write(content: &[u8], objects: &dyn Objects) -> Result<Saved, Error> {
         let saved = Saved { bytes: content.len() as u64, hash: hash(content) };
         for (number, piece) in (0..).zip(content.chunks(PIECE_BYTES as usize)) {
-            objects.put(&saved.name(number), piece.to_vec())?;
+            objects.put(&saved.name(number), saved.mask(number * PIECE_BYTES, piece.to_vec()))?;
         }
         Ok(saved)
     }
 
+    /// For bytes from `offset` on. Masking them again undoes it.
+    fn mask(self, offset: u64, mut bytes: Vec<u8>) -> Vec<u8> {
+        let mut mask = self.hash.to_le_bytes();
+        mask.rotate_left(offset as usize % size_of::<u128>());
+        for chunk in bytes.chunks_mut(mask.len()) {
+            chunk.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        }
+        bytes
+    }
+
     fn name(self, piece: u64) -> String {
-        format!("unfinished/{:032x}-{piece}", self.hash)
+        format!("{}/{:032x}-{piece}", Saved::FOLDER, self.hash)
     }
 
     fn reads(self, range: Range<u64>) -> impl Iterator<Item = Read> {
@@ -78,18 +93,20 @@ fn read_ranges(
     ranges: Vec<(Saved, Range<u64>)>,
     objects: &dyn Objects,
 ) -> Result<Vec<Bytes>, Error> {
-    let (mut reads, mut counts) = (Vec::new(), Vec::new());
+    let (mut reads, mut layouts) = (Vec::new(), Vec::new());
     for (saved, range) in ranges {
         if range.is_empty() || range.end > saved.bytes {
             return Err(saved.damaged());
         }
-        let before = reads.len();
+        let (before, offset) = (reads.len(), range.start);
         reads.extend(saved.reads(range));
-        counts.push(reads.len() - before);
+        layouts.push((saved, offset, reads.len() - before));
     }
     let mut pieces = if reads.is_empty() { Vec::new() } else { objects.get(&reads)? }.into_iter();
-    let join = |count| Bytes::from(Vec::from_iter(pieces.by_ref().take(count)).concat());
-    Ok(counts.into_iter().map(join).collect())
+    let join = |(saved, offset, count): (Saved, u64, usize)| {
+        Bytes::from(saved.mask(offset, Vec::from_iter(pieces.by_ref().take(count)).concat()))
+    };
+    Ok(layouts.into_iter().map(join).collect())
 }
 
 /// It names objects, so a guest must not be able to make two alike.
@@ -117,5 +134,15 @@ mod tests {
         for item in [None, Some(2), Some(3), Some(4)] {
             assert!(matches!(read(&[(saved, item)], &objects), Err(Error::Damaged(_))), "{item:?}");
         }
+    }
+
+    #[test]
+    fn an_item_of_another_bundle_is_damage_too() {
+        let objects = InMemory::default();
+        let save = |byte| Saved::write(&bundle::pack(&[vec![byte; 9]]), &objects).unwrap();
+        let [own, other] = [1, 2].map(save);
+        let foreign = objects.get(&Vec::from_iter(other.reads(0..other.bytes))).unwrap();
+        objects.put(&own.name(0), foreign.concat()).unwrap();
+        assert!(matches!(read(&[(own, Some(0))], &objects), Err(Error::Damaged(_))));
     }
 }

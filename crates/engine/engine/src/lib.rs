@@ -350,6 +350,15 @@ impl Engine {
         self.0.graphs.delete((id, policy)).await
     }
 
+    /// Deletes the results that a link has kept in the store. Publishing does that too.
+    pub async fn delete_saved_results(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<(), Failure> {
+        self.0.graphs.delete_saved((id, policy)).await
+    }
+
     /// For accepted work. It waits for room, and counts against the user until it is dropped.
     pub async fn open(&self, id: RecordingId) -> Result<Recording, Failure> {
         self.0.library.open(id, self.asker(Admission::Granted)).await.map_err(failure)

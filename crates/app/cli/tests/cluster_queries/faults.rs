@@ -154,7 +154,7 @@ async fn a_query_gets_past_the_frozen_executors_of_a_node_that_has_never_coordin
     ask().await;
 }
 
-fn executors_of(node: u32) -> Vec<Pid> {
+pub(crate) fn executors_of(node: u32) -> Vec<Pid> {
     let threads = fs::read_dir(format!("/proc/{node}/task")).unwrap().flatten();
     let lists =
         threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());

@@ -6,9 +6,12 @@ use contrail_launcher::testing::TestCluster;
 use contrail_query::{Policy, canonical_text};
 use contrail_recording::RecordingId;
 use contrail_settings::Limits;
+use contrail_store::Gateways;
 use contrail_workload::{Generated, Guest};
-use futures::future::join_all;
+use futures::{TryStreamExt, future::join_all};
+use object_store::ObjectStore;
 
+use crate::faults::executors_of;
 use crate::harness::{Site, assert_answer, echo, ended, eventually};
 
 /// Linking so many takes ten core-seconds under `data` and five times that under `index`, where each
@@ -70,6 +73,54 @@ async fn a_link_outlives_its_coordinator_though_nobody_waits_for_it() {
         let listed = other.queries(&QueryFilter { kind, ..QueryFilter::default() }).await.unwrap();
         assert_eq!(Vec::from_iter(listed.queries.into_iter().map(|one| one.id)), [expected]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_that_saves_its_results_makes_a_true_graph_and_leaves_none_of_them() {
+    let site = Site::start(2).await;
+    let client = site.through(0);
+    let (Generated { recording, .. }, link) = saving_link(&site, 3).await;
+    client.cancel(&link).await.unwrap();
+    eventually("its results go", async || !has_saved_results(&site, recording.id()).await).await;
+
+    let (Generated { recording, incidents }, link) = saving_link(&site, 4).await;
+    assert_eq!(ended(&client, &link).await.state, QueryState::Done);
+    for incident in incidents.iter().filter(|one| one.query.policy == Policy::Data) {
+        let query = client.submit(&recording.id().to_string(), &incident.query).await.unwrap().id;
+        assert_answer(&client, &query, &canonical_text(&incident.answer)).await;
+        assert_eq!(ended(&client, &query).await.progress.unwrap().warmth, Warmth::Linked);
+    }
+    eventually("its results go", async || !has_saved_results(&site, recording.id()).await).await;
+}
+
+/// Kills `node-1` whenever it works, until a link has saved results. One that ends sooner is followed by a longer one.
+async fn saving_link(site: &Site, seed: u64) -> (Generated, String) {
+    let client = site.through(0);
+    for instructions in [1, 2, 4, 8].map(|factor| factor * INSTRUCTIONS) {
+        let generated = site.generate(Guest::Routing, instructions, seed).await;
+        let id = generated.recording.id();
+        let link = client.link(id, Policy::Data).await.unwrap().link.unwrap();
+        let has_ended = async || client.status(&link).await.unwrap().state != QueryState::Running;
+        let saves_or_ends = async || {
+            if !executors_of(site.cluster.status("node-1").unwrap().pid.unwrap()).is_empty() {
+                site.on(&["node-1"], TestCluster::kill);
+                site.on(&["node-1"], TestCluster::start);
+            }
+            has_saved_results(site, id).await || has_ended().await
+        };
+        eventually("the link saves or ends", saves_or_ends).await;
+        if !has_ended().await {
+            return (generated, link);
+        }
+        assert_eq!(ended(&client, &link).await.state, QueryState::Done);
+    }
+    panic!("no link has saved its results")
+}
+
+async fn has_saved_results(site: &Site, id: RecordingId) -> bool {
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    let folder = format!("derived/{id}/graphs/data/unfinished").into();
+    store.list(Some(&folder)).try_next().await.unwrap().is_some()
 }
 
 async fn graph(client: &Client, id: RecordingId, policy: Policy) -> Graph {

@@ -194,6 +194,8 @@ impl Coordinator {
                     && self.claim.record.is_link()
                     && self.queries.parts.catalog.is_reclaiming().await.unwrap_or(true) =>
             {
+                // The next attempt makes its results anew, and may need their room.
+                self.queries.delete_saved_results(&self.claim.record).await;
                 self.suffer(error).await;
             }
             // Its readers look again, and then have their rows computed on demand.
@@ -237,7 +239,8 @@ impl Coordinator {
         };
         // Side by side, so that a slow store neither loses the trace nor keeps the answer in memory.
         let trace = queries.door.let_write(queries.save_trace(id, &record, &attempt));
-        tokio::join!(linger, leave.run_until_cancelled(trace));
+        let clean_up = queries.clean_up_after_link(id, &record);
+        tokio::join!(linger, leave.run_until_cancelled(trace), leave.run_until_cancelled(clean_up));
     }
 
     async fn produce(&self, run: Option<Run>, writer: &mut Writer) -> Result<Stop, Stop> {

@@ -11,11 +11,14 @@ use tokio::time::sleep;
 
 use super::Queries;
 use super::coordinator::explain;
+use super::query_store::QuerySnapshot;
 use super::record::{Record, Share};
 use super::submit::busy;
 
 /// How soon a link ends after its recording has been deleted.
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A stopped link's last tasks may still be writing, so its saved results are deleted once more after this long.
+const LAST_WRITES_TAKE: Duration = Duration::from_secs(10);
 
 impl Queries {
     /// The link that is under way, which is a new one unless somebody else's is. `None` if the store
@@ -108,6 +111,25 @@ impl Queries {
         let is_gone = record.is_link()
             && self.query_store.recording_exists(record.recording).await == Ok(false);
         is_gone.then(|| ApiError::new(ErrorCode::Cancelled, "the link's recording was deleted"))
+    }
+
+    /// Deletes what a link has saved, if it has ended. It may not have published, or its publisher not have swept.
+    pub(super) async fn clean_up_after_link(&self, id: QueryId, record: &Record) {
+        let has_ended = |saved: QuerySnapshot| saved.record.ending.is_some();
+        if !record.is_link() || !self.query_store.read(id).await.is_ok_and(has_ended) {
+            return;
+        }
+        for pause in [Duration::ZERO, LAST_WRITES_TAKE] {
+            sleep(pause).await;
+            if self.running_link(record.recording, record.query.policy).await == Ok(None) {
+                self.delete_saved_results(record).await;
+            }
+        }
+    }
+
+    /// If that fails, they go with the next graph, or are evicted.
+    pub(super) async fn delete_saved_results(&self, link: &Record) {
+        _ = self.parts.engine.delete_saved_results(link.recording, link.query.policy).await;
     }
 
     async fn link_if_needed(

@@ -16,7 +16,7 @@ use std::{
 
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
-use contrail_scheduler::{Failure, LinkOutcome};
+use contrail_scheduler::{Failure, LinkOutcome, Saved};
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use object_store::{ObjectMeta, path::Path};
 
@@ -75,6 +75,13 @@ impl Graphs {
         self.delete_objects(key, vec![state]).await?;
         self.close(key.0, key.1).await;
         self.delete_objects(key, listed.into_iter().map(|object| object.location).collect()).await
+    }
+
+    /// Deletes what links have saved on their way. One that still needs any of it begins again.
+    pub(crate) async fn delete_saved(&self, key: Key) -> Result<(), Failure> {
+        let (listed, folder) = (self.list(key).await?, path(key.1, Saved::FOLDER));
+        let locations = listed.into_iter().map(|object| object.location);
+        self.delete_objects(key, locations.filter(|it| it.prefix_matches(&folder)).collect()).await
     }
 
     async fn write_state(&self, key: Key, outcome: LinkOutcome) -> Result<(), Failure> {
