@@ -17,3 +17,6 @@ On several nodes, as in 94001455, the second pass crawls through the many short 
 Longer epochs on fewer cores were tried: of three such seeds one then ended, at 868 s, so that was not kept. A forward replay that goes on as room is freed would spare the restores, and was not tried.
 In 94000332 an earlier job that has sunk has the core, while a later one keeps its place on the disk. Letting a place count only against later jobs ended that seed at 864 s,
 but then 31001303 and 9500123 missed the deadline, so that was not kept either.
+
+The turns on the disks have not made cramped storms slower on the whole: over 638 seeds, the time from the calm to the last answer was within 2% of what it was before them (three more seeds took too long to run, two after and one before). 91000161 and 94000332 missed the deadline before too, and 94001455 did not.
+One seed says little of a change, since its faults are drawn as the run goes.
