@@ -1,7 +1,7 @@
 # One term for a word
 
 **Problem.** Logging cost three plain replays under `data`. Under `index` a cold query cost 35, and its summaries would have
-taken 6.6 TB at the brief's size. A fifth of the expected queries are under `index`, and their replays were nearly half of the
+taken 6.6 TB at full size. A fifth of the expected queries are under `index`, and their replays were nearly half of the
 benchmark's CPU time. The shadow had a tag for each byte, in lines behind a directory.
 
 Figures are nanoseconds of CPU an instruction, on one thread of a busy virtual machine, from two thirds into each run. A run was

@@ -2,7 +2,8 @@
 
 For the first part, `0bf8981` and the mended program ran in turn, three times each, as release builds on a quiet virtual machine with 32 cores (AMD EPYC).
 A cell has the median of the three runs, and their range. **Bold** is a median that is worse than all three runs of `0bf8981`.
-The runs are short, so a difference of a tenth says little. Fixes that came after the commits below were not timed.
+The runs are short, so a difference of a tenth says little. Fixes that came after the commits below were not timed. Among them are the tails of W160 and L165, the votes of L41, the watch of S111 and
+the places of O125. Each bug's own file says what its fix costs in requests, memory and formats.
 
 ## Below overload
 
@@ -79,7 +80,8 @@ No answer was wrong, and every accepted query ended.
 | `hog`: the second user is turned away | 30 of 34 | 0 of 14, and waits 1.2 s for 0.7 | holds |
 | `flood`: the same | 10 of 10 | 1 of 15, and waits **1.0 s** for 0.05 | missed (O141) |
 
-- At half the full load nothing was refused in any case. At three times it, each case got as many answers as at the full load, or more. `hog` and `flood` ran once.
+- At half the full load nothing was refused in these runs, though longer ones on the simulated clock refuse 2 to 7% ([O127](o127-refusals-at-half-load.md)).
+  At three times it, each case got as many answers as at the full load, or more. `hog` and `flood` ran once.
 - With cores of their own for etcd and the store, `tiny` had a full load of 130 to 143 with this door, and 140 to 145 with the first. It held in both runs, and so did `tiny-killed` at 132 a second.
   In the table's runs of `tiny-killed`, other clusters were being set up on the shared cores.
 - `dear`'s full load once seemed to have fallen from 0.5 to 0.2 a second. A short closed loop ends about a dozen such queries, each on the node that was asked, so its rate depends on which node drew most.
