@@ -6,7 +6,10 @@
 //! cut short, and stays so until nobody has been refused for a while. As long as only one user is being
 //! refused, it is short only for that user.
 //!
-//! Whoever has fewest queries inside goes in next, and whoever has most here is refused first.
+//! Whoever has fewest queries under way goes in next, and whoever has most here is refused first.
+//!
+//! A slow submission makes way for the next, but still counts against its user and the node. So a slow
+//! etcd is not sent ever more of them.
 //!
 //! A quick query costs etcd and the store as much when it ends as when it is saved. Those last writes
 //! never wait here, but they count. So the slower they are, the fewer new queries get in beside them.
@@ -23,6 +26,8 @@ const PLACES: usize = 8;
 const WRITERS_MAX: usize = 12;
 /// Inside and waiting. Fifty at once are promised, and each more lengthens the wait of a burst's last.
 pub(super) const BURST_MAX: usize = 52;
+/// Inside and overdue. One user has at most `BURST_MAX` of these, which leaves room for another's burst.
+pub(super) const UNDER_WAY_MAX: usize = 2 * BURST_MAX;
 /// Just enough for a modest user to take the next place from a greedy one.
 const SHORT_QUEUE: usize = 1;
 const OVERLOAD_ENDS_AFTER: Duration = Duration::from_secs(1);
@@ -47,6 +52,8 @@ pub(super) struct Place<'a> {
 #[derive(Debug, Default)]
 struct State {
     inside: Vec<Arrival>,
+    /// Those that have had their places for too long, and have not ended.
+    overdue: Vec<Arrival>,
     /// The oldest first. Dropping a sender refuses its query.
     queue: Vec<(Arrival, oneshot::Sender<()>)>,
     /// The numbers of the accepted queries' writes that are under way.
@@ -78,7 +85,8 @@ impl Door {
 
     /// Does the submission of a query that was refused a place, but is saved already.
     pub(super) async fn let_repeat<T>(&self, submission: impl Future<Output = T>) -> T {
-        holding(self.repeats.acquire().await, submission).await
+        let place = self.repeats.acquire().await;
+        when_overdue(submission, || drop(place)).await
     }
 
     /// Does one of an accepted query's last writes, at once.
@@ -94,12 +102,16 @@ impl Door {
 }
 
 /// Gives the place back when the work ends, or has had it for too long.
-pub(super) async fn holding<T>(place: impl Sized, work: impl Future<Output = T>) -> T {
+pub(super) async fn holding<T>(place: Place<'_>, work: impl Future<Output = T>) -> T {
+    when_overdue(work, || place.door.state.lock().unwrap().make_way(place.number)).await
+}
+
+async fn when_overdue<T>(work: impl Future<Output = T>, make_way: impl FnOnce()) -> T {
     let mut work = std::pin::pin!(work);
     if let Ok(outcome) = timeout(PLACE_HELD_MAX, &mut work).await {
         return outcome;
     }
-    drop(place);
+    make_way();
     work.await
 }
 
@@ -107,6 +119,7 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut state = self.door.state.lock().unwrap();
         state.inside.retain(|arrival| arrival.number != self.number);
+        state.overdue.retain(|arrival| arrival.number != self.number);
         state.queue.retain(|(arrival, _)| arrival.number != self.number);
         state.last_writes.retain(|number| *number != self.number);
         state.fill_places();
@@ -117,8 +130,8 @@ impl State {
     fn arrive(&mut self, user: &str, admit: oneshot::Sender<()>) -> u64 {
         let number = self.next_number();
         self.queue.push((Arrival { number, user: user.into() }, admit));
-        self.fill_places();
         self.refused.retain(|(_, at)| at.elapsed() < OVERLOAD_ENDS_AFTER);
+        self.fill_places();
         while let Some(place) = self.excess() {
             let (Arrival { user, .. }, _refusal) = self.queue.remove(place);
             self.refused.retain(|(other, _)| *other != user);
@@ -128,6 +141,12 @@ impl State {
         number
     }
 
+    fn make_way(&mut self, number: u64) {
+        self.overdue.extend(self.inside.extract_if(.., |arrival| arrival.number == number));
+        self.last_writes.retain(|other| *other != number);
+        self.fill_places();
+    }
+
     fn next_number(&mut self) -> u64 {
         self.arrivals += 1;
         self.arrivals
@@ -135,14 +154,14 @@ impl State {
 
     /// The place in the queue of an arrival that must be refused.
     fn excess(&self) -> Option<usize> {
-        let held = |user: &str| self.inside_of(user) + self.waiting_of(user);
-        let all = self.inside.len() + self.queue.len();
+        let held = |user: &str| self.under_way_of(user) + self.waiting_of(user);
+        let here = || self.inside.iter().chain(self.queue.iter().map(|(arrival, _)| arrival));
         let is_full = match self.refused.as_slice() {
             [(user, _)] if self.waiting_of(user) > SHORT_QUEUE => {
                 return self.queue.iter().rposition(|(arrival, _)| arrival.user == *user);
             }
-            [] => all > BURST_MAX,
-            [(user, _)] => all - held(user) > BURST_MAX,
+            [] => here().count() > BURST_MAX,
+            [(user, _)] => here().filter(|arrival| arrival.user != *user).count() > BURST_MAX,
             _ => self.queue.len() > SHORT_QUEUE,
         };
         is_full.then(|| self.first_by(|arrival| Reverse((held(&arrival.user), arrival.number))))
@@ -150,12 +169,24 @@ impl State {
 
     fn fill_places(&mut self) {
         let places = PLACES.min(WRITERS_MAX.saturating_sub(self.last_writes.len()));
-        while self.inside.len() < places && !self.queue.is_empty() {
-            let place = self.first_by(|arrival| self.inside_of(&arrival.user));
+        let places = places.min(UNDER_WAY_MAX.saturating_sub(self.overdue.len()));
+        while self.inside.len() < places
+            && let Some(place) = self.next_to_enter()
+        {
             let (arrival, admit) = self.queue.remove(place);
             self.inside.push(arrival);
             _ = admit.send(());
         }
+    }
+
+    /// Whoever is passed over has submissions under way, and is looked at again when one ends.
+    fn next_to_enter(&self) -> Option<usize> {
+        let ranks = self.queue.iter().enumerate().filter_map(|(place, (arrival, _))| {
+            let is_refused = self.refused.iter().any(|(user, _)| *user == arrival.user);
+            let under_way = self.under_way_of(&arrival.user);
+            (under_way < if is_refused { PLACES } else { BURST_MAX }).then_some((under_way, place))
+        });
+        ranks.min().map(|(_, place)| place)
     }
 
     /// The place in the queue of the oldest arrival with the least rank.
@@ -164,8 +195,8 @@ impl State {
         places.min_by_key(|&place| rank(&self.queue[place].0)).expect("somebody waits")
     }
 
-    fn inside_of(&self, user: &str) -> usize {
-        self.inside.iter().filter(|arrival| arrival.user == user).count()
+    fn under_way_of(&self, user: &str) -> usize {
+        self.inside.iter().chain(&self.overdue).filter(|arrival| arrival.user == user).count()
     }
 
     fn waiting_of(&self, user: &str) -> usize {

@@ -29,6 +29,7 @@ mod reaper;
 mod record;
 mod relay;
 mod results;
+mod saves;
 mod sinks;
 mod status_view;
 mod submit;
@@ -71,6 +72,7 @@ pub(crate) use self::query_store::{PAGE_MEMORY_BYTES, unknown_query};
 use self::query_store::{QuerySnapshot, QueryStore};
 use self::record::Record;
 pub(crate) use self::record::unix_milliseconds;
+use self::saves::Saves;
 pub(crate) use self::sinks::Division;
 pub(crate) use self::status_view::load_of;
 pub(crate) use self::submit::COORDINATED_MAX;
@@ -91,6 +93,7 @@ pub(crate) struct Queries {
     query_store: QueryStore,
     leases: Leases,
     door: Door,
+    saves: Saves,
     key_checks: KeyChecks,
     parts: Dependencies,
     /// What this node coordinates, or has just finished.
@@ -129,6 +132,7 @@ impl Queries {
             query_store: QueryStore::new(etcd.clone(), metrics.failed.clone()),
             leases: Leases::new(etcd.clone()),
             door: Door::default(),
+            saves: Saves::default(),
             key_checks: KeyChecks::start(etcd.clone()),
             etcd,
             lingering_room: Semaphore::new(parts.lingering_bytes as usize),

@@ -1,5 +1,6 @@
 //! The query store's writes against a real etcd, in the orders that faults produce only by luck.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use contrail_api::{AnswerSummary, ApiError, ErrorCode, JobKind, Progress, QueryState};
@@ -12,8 +13,9 @@ use contrail_recording::RecordingId;
 use super::calendar::Calendar;
 use super::failures::RecentAdvances;
 use super::key_checks::KeyChecks;
-use super::query_store::{Claim, QueryStore, StoredAnswer, idempotency_key};
+use super::query_store::{Claim, Preconditions, QueryStore, StoredAnswer, idempotency_key};
 use super::record::{Record, new_id};
+use super::saves::{Save, Saves, Verdict};
 
 const RECORDING: RecordingId = RecordingId([7; 32]);
 
@@ -216,4 +218,29 @@ async fn of_many_keys_that_are_checked_together_each_gets_its_own_verdict() {
     };
     let verdicts = futures::future::join_all((0..1000).map(check)).await;
     assert_eq!(Vec::from_iter((0..1000).filter(|&key| verdicts[key])), [7, 250]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fifty_saves_of_one_user_cost_etcd_a_write_each() {
+    let (bench, saves, writes) = (Bench::start().await, Saves::default(), Cell::new(0));
+    let query_store = &bench.query_store;
+    let mut submissions = Vec::new();
+    for key in 0..50_u8 {
+        let record =
+            Record::new("ann".into(), idempotency_key("ann", &[key]), RECORDING, Query::default());
+        let seen = query_store.preconditions(&record).await.unwrap();
+        submissions.push((record, bench.lease().await, seen));
+    }
+    let judge = |seen: &Preconditions| {
+        writes.set(writes.get() + 1);
+        Ok(seen.earlier)
+    };
+    let save = async |(record, lease, seen): (Record, Lease, Preconditions)| {
+        let owner = (&bench.peer, &lease);
+        let save = Save { query_store, id: new_id(), record: &record, owner, judge };
+        matches!(saves.in_turn(save, seen).await.unwrap(), Verdict::SavedAt(_))
+    };
+    let saves_at_once = futures::future::join_all(submissions.into_iter().map(save));
+    let are_saved = tokio::task::unconstrained(saves_at_once).await;
+    assert_eq!((writes.get(), are_saved), (50, vec![true; 50]));
 }

@@ -10,11 +10,12 @@ use contrail_recording::RecordingId;
 use contrail_settings::Limits;
 use tracing::Instrument;
 
+use super::Queries;
 use super::coordinator::{Start, explain};
 use super::door::holding;
 use super::query_store::{Claim, LargeQueries, Preconditions, SMALL_QUERY_BYTES, idempotency_key};
 use super::record::{Record, Share, new_id};
-use super::{CONFLICTS_MAX, Queries, contended};
+use super::saves::{Save, Verdict};
 use crate::access::Origin;
 use crate::health::HealthCondition;
 use crate::stored::unavailable;
@@ -107,7 +108,7 @@ impl Queries {
         id: QueryId,
         mut record: Record,
     ) -> Result<QueryStatus, ApiError> {
-        let (mut preconditions, has_workers) = tokio::try_join!(
+        let (preconditions, has_workers) = tokio::try_join!(
             self.query_store.preconditions(&record),
             self.find_workers(record.recording, record.query.policy)
         )?;
@@ -139,27 +140,30 @@ impl Queries {
         };
         record.share = record.share.with_size(run.share() * self.parts.roster.coverage());
         let lease = self.leases.take().await?;
-        for _ in 0..CONFLICTS_MAX {
-            if let Some(earlier) = self.judge(&preconditions, &record)? {
-                drop(run);
-                return self.repeat(earlier, &record).await;
-            }
-            // If the outcome is unknown the run and the lease are dropped. Should the query have
-            // been saved after all, it is then an orphan, and the client's retry finds its key.
-            let owner = (&self.parts.roster.me().peer, &lease);
-            if let Some(revision) =
-                self.query_store.create(id, &record, owner, &preconditions).await?
-            {
+        let save = Save {
+            query_store: &self.query_store,
+            id,
+            record: &record,
+            owner: (&self.parts.roster.me().peer, &lease),
+            judge: |seen: &Preconditions| self.judge(seen, &record),
+        };
+        // If the outcome is unknown the run and the lease are dropped. Should the query have
+        // been saved after all, it is then an orphan, and the client's retry finds its key.
+        match self.saves.in_turn(save, preconditions).await? {
+            Verdict::SavedAt(revision) => {
                 let Record { user, recording, kind, .. } = &record;
                 tracing::info!(user, %recording, ?kind, "accepted");
                 self.metrics.accepted.inc_by((!record.is_link()).into());
                 let status = record.clone().status(id);
                 self.coordinate(Claim { id, record, revision, lease }, Start::Admitted(run));
-                return Ok(status);
+                Ok(status)
             }
-            preconditions = self.query_store.preconditions(&record).await?;
+            Verdict::Repeats(earlier) => {
+                drop(run);
+                self.repeat(earlier, &record).await
+            }
+            Verdict::Refused(refusal) => Err(refusal),
         }
-        Err(contended())
     }
 
     /// Refuses the query, or lets it go on, or names the one that its key has made already.
