@@ -52,7 +52,7 @@ To save time the oracle was left out. Each run checked only 12 of the mix's 54 a
 
 ## In an overload
 
-**Five of ten cases hold. The others are mostly far better than at `0bf8981`, but miss their limits. Wide linked queries and on-demand reads have about half of their old full load.**
+**Six of ten cases hold. The others are mostly far better than at `0bf8981`, but miss their limits. Wide linked queries and on-demand reads have about half of their old full load.**
 
 The cases and their limits are those of [`contrail-bench overload`](../../crates/verify/bench/README.md#overload). It measured the two with a killed node, and clients that are not in this repository measured the rest, with slightly other queries.
 A cluster had three nodes of two cores. The builds were release builds without link-time optimisation.
@@ -78,7 +78,7 @@ No answer was wrong, and every accepted query ended.
 | `batch`: the full load of narrow queries, a second | 1.7 to 2.0 | 1.6 | |
 | the wide one's wait before three times that, against alone; at most 2.5 | 8.5 to 8.7 | 2.4, 1.9, 2.1; before the full load itself, 2.3 to 2.7 | holds |
 | `hog`: the second user is turned away | 30 of 34 | 0 of 14, and waits 1.2 s for 0.7 | holds |
-| `flood`: the same | 10 of 10 | 1 of 15, and waits **1.0 s** for 0.05 | missed (O141) |
+| `flood`: the same | 10 of 10 | 1 of 15, and waits **1.0 s** for 0.05 | missed then; holds since [O141](o141-a-flood-piles-up-at-etcd.md) was mended, with a wait of 0.12 s |
 
 - At half the full load nothing was refused in these runs, though longer ones on the simulated clock refuse 2 to 7% ([O127](o127-refusals-at-half-load.md)).
   At three times it, each case got as many answers as at the full load, or more. `hog` and `flood` ran once.
@@ -86,4 +86,21 @@ No answer was wrong, and every accepted query ended.
   In the table's runs of `tiny-killed`, other clusters were being set up on the shared cores.
 - `dear`'s full load once seemed to have fallen from 0.5 to 0.2 a second. A short closed loop ends about a dozen such queries, each on the node that was asked, so its rate depends on which node drew most.
   Loops of 40 s gave 0.98 and 1.32 at `0bf8981`, and 0.97 and 0.74 with nearly today's windows. So there may be a loss, but not of that size. What 40 refusals a second cost the nodes was not measured.
-- The fall for `mix` is not all admission's. At half the full load a wide query waited 0.38 s at `0bf8981`, and 1.0 s already at `9fa229ee`, whose windows refused none. The cause was not looked for.
+- The fall for `mix` is not all admission's. At half the full load a wide query waited 0.38 s at `0bf8981`, and 1.0 s already at `9fa229ee`, whose windows refused none. The next part says why.
+
+### Why a wide linked query takes longer
+
+The query is `mix`'s wide one, under `index`. These are debug builds on a busy machine, so only the CPU and the counts say much.
+
+| | `0bf8981` | after the fixes |
+|---|---|---|
+| one machine, whose two graphs gave the same parts: core-seconds for the sinks from 130,000, 150,000, 170,000 and 400,000 | 1.55, 0.81, 0.84, 3.56 | 1.45, 0.96, 1.05, 4.67 |
+| three nodes of two cores: parts that have any of the rows, of eight | 4 | 6 |
+| core-seconds of each such part | 0.15 to 0.23 | 0.20 to 0.36 |
+| core-seconds in all | 0.7 to 0.85 | 1.5 to 1.8 |
+
+- **The checks of a graph ([W7](w7-reader-trusts-checksums.md)) add up to a third.** In a profile `checks::block_of` and what it calls have about an eighth of the samples. That an executor serves one run costs nothing here, since there is only one.
+- **The rest comes from where the parts are cut.** `read::plan`, which has not changed, guesses where the sinks lie as if each segment's outputs were spread evenly. A part that gets none of the rows is free,
+  and each of the others reads the whole history again. The cluster's graph now gives this query six such parts. With four, two of the six cores were left for other queries.
+  That is this query's luck: for the sinks from 130,000 both builds had eight, and from 170,000 the old one had six and the new one five.
+- Which change moved the segments of the cluster's graph was not found. A replay has less memory than before, and so may seal them elsewhere.

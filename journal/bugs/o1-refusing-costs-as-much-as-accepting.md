@@ -35,6 +35,6 @@ The ends and traces of accepted queries came on top, and so did a spare lease fo
 | **8, 12, 1** | 130, 131 | 0.21 |
 | 6, 9, 1 | 125, 134 | 0.18 |
 
-**What is left.** [O140](o140-a-burst-waits-at-the-door.md) and [O141](o141-a-flood-piles-up-at-etcd.md).
+**What is left.** [O140](o140-a-burst-waits-at-the-door.md). This door also let slow submissions pile up, which is mended: [O141](o141-a-flood-piles-up-at-etcd.md).
 
 **Not chosen.** A wait of 50 ms for a place. It refuses a burst of fifty cold queries, and makes a slow machine refuse sound work.
