@@ -22,4 +22,7 @@ An overdue submission still makes way, but counts until it ends: a node has at m
 | 503s | 458 to 589 | 0 |
 | the full load of `tiny`, a second (one round) | 140 | 138 |
 
+With etcd stuttering as above, 200 clients of one user had waited up to 44 s. Now they wait up to 2.3 s, none gets 503 and no node loses its lease. Nor does one under 400 clients of 58 users.
+Each of these ran once. A node still repeats every call that takes over 250 ms (`etcd/src/failover.rs`), so a slower etcd gets several copies of each of the 104.
+
 **Cost.** While 104 submissions are stuck at a node, further ones wait at its door or are `busy`. A user's saves on different nodes still conflict, and one that loses 32 times gets 503.
