@@ -13,5 +13,8 @@ either.
 **Tests.** `identity.rs` `a_late_request_reaches_no_newer_claim_and_undoes_no_later_change`; `greedy_users.rs`
 `a_late_deletion_takes_no_new_upload`.
 
-**Cost.** One more request for each change, which a node of 0.1.0 does not know. A request with only an ID or a name still works, and means the claim that fits
+**Cost.** One more request for each change, which a node of 0.1.0 does not know.
+
+**Still open.** A request with only an ID or a name still works, and means the claim that fits
 when it arrives: no server can tell a late one from a new one.
+Only refusing all such requests would mend it, which would break the clients that send them. `identity.rs` `a_late_deletion_that_names_no_claim_takes_no_newer_upload` is expected to fail.

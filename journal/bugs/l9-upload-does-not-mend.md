@@ -16,5 +16,6 @@ A copy of a run that was cut short becomes a claim of its own, but also mends it
 **Cost.** Such an upload reads the whole recording back, and its manifest is answered `busy` until then. A client of 0.1.0 gives up at that, if the check takes
 over twenty seconds. Workers hash each fetched chunk once more.
 
-A further length of a live run does not hash the earlier ones' chunks: its recorder has no copy to mend them from. Refusing the length would mend nothing either, and would end the recorder
+**Still open.** A further length of a live run does not hash the earlier ones' chunks: its recorder has no copy to mend them from. Refusing the length would mend nothing either, and would end the recorder
 and lose all that follows. Such damage is never served, and a copy of an earlier length mends the later ones too: `a_run_grows_past_a_damaged_chunk_which_is_never_served_and_can_be_mended_later`.
+`a_length_that_is_acknowledged_after_damage_to_an_earlier_chunk_reads_back` is expected to fail.

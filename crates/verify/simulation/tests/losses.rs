@@ -292,6 +292,30 @@ fn a_query_that_stops_its_workers_is_given_up_before_it_has_stopped_each_twice()
     assert!(stops < 2 * nodes.len(), "it stopped {stops} workers");
 }
 
+#[test]
+fn a_query_whose_every_task_stops_its_worker_stops_no_more_than_two() {
+    open_bug("Q137", "workers at once", || {
+        let (mut cluster, nodes) = cluster(0, 8, 1);
+        cluster.pace.replay = Duration::from_secs(100);
+        let question = question(&Subject::with_checkpoints(&mut cluster.random, 1000, 50), 0);
+        let query = admit(&mut cluster, nodes[0], &question);
+        // These two are spared, so that no new planner is to blame.
+        let (spared, mut stops) = ([nodes[0], cluster.planner(query).unwrap()], 0);
+        let has_task = |cluster: &Cluster, node: NodeId| {
+            !spared.contains(&node) && cluster.load(node).tasks_running > 0
+        };
+        assert!(cluster.run_until(DEADLINE, |it| nodes.iter().any(|&node| has_task(it, node))));
+        cluster.run_for(TICK);
+        for node in nodes {
+            if has_task(&cluster, node) {
+                cluster.strike(Fault::Crash(node));
+                stops += 1;
+            }
+        }
+        assert!(stops <= 2, "it stopped {stops} workers at once");
+    });
+}
+
 /// Stops each node that replays the middle of the run, as it begins or as it gets there, until that is the coordinator.
 fn stop_workers_of_an_epoch(seed: u64, counts_each_planner: bool) -> Tally {
     let (mut cluster, nodes) = cluster(seed, 8, 1);

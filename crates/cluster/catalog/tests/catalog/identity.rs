@@ -2,6 +2,8 @@
 
 use contrail_catalog::{Catalog, Choice, Entry, Error, LabelChange, pin};
 use contrail_etcd::Txn;
+use contrail_testkit::open_bug;
+use tokio::runtime::Runtime;
 
 use crate::fixture::{Fixture, Sample, hold, named, user};
 
@@ -77,6 +79,24 @@ async fn a_late_request_reaches_no_newer_claim_and_undoes_no_later_change() {
     let shared = catalog.set_readers(sample.id, third, &ada, vec!["everyone".into()]).await;
     assert!(matches!(shared, Err(Error::Changed(_))));
     assert_eq!(catalog.list().await.unwrap(), [held_again]);
+}
+
+#[test]
+fn a_late_deletion_that_names_no_claim_takes_no_newer_upload() {
+    open_bug("L7", "the newer upload is gone", || {
+        let (listed, newer) = Runtime::new().unwrap().block_on(async {
+            let Fixture { catalog, .. } = &Fixture::start().await;
+            let (sample, ada) = (Sample::new(1), user("ada"));
+            sample.upload(catalog).await.unwrap();
+            catalog.delete(sample.id, None, &ada).await.unwrap();
+            let newer = sample.upload(catalog).await.unwrap();
+
+            // The copy that a failover left behind.
+            _ = catalog.delete(sample.id, None, &ada).await;
+            (catalog.list().await.unwrap(), newer)
+        });
+        assert_eq!(listed, [newer], "the newer upload is gone");
+    });
 }
 
 /// A recorder that is killed may leave a manifest in the store that etcd never got.

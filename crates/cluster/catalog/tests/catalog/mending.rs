@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use contrail_catalog::{Catalog, Entry, Error, Shelf, UploadId};
 use contrail_store::ChunkCache;
+use contrail_testkit::open_bug;
 use object_store::ObjectStoreExt;
+use tokio::runtime::Runtime;
 
 use crate::fixture::{Fixture, Sample, named, user};
 
@@ -117,4 +119,25 @@ async fn a_run_grows_past_a_damaged_chunk_which_is_never_served_and_can_be_mende
     assert!(matches!(catalog.read_chunk(lengths[1].id, *hash).await, Err(Error::Damaged { .. })));
     lengths[0].upload(catalog).await.unwrap();
     lengths[1].assert_whole(catalog).await;
+}
+
+#[test]
+fn a_length_that_is_acknowledged_after_damage_to_an_earlier_chunk_reads_back() {
+    open_bug("L9", "names a damaged chunk", || {
+        let read = Runtime::new().unwrap().block_on(async {
+            let fixture = &Fixture::start().await;
+            let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 2));
+            let upload = lengths[0].begin_run(catalog).await;
+            lengths[1].send_chunks(catalog, upload).await;
+            let is_shared = |chunk: &&(_, _)| lengths[1].chunks.contains(chunk);
+            let (hash, _) = lengths[0].chunks.iter().find(is_shared).unwrap();
+            damage(fixture, upload, &hash.name()).await;
+
+            // A refusal would keep the promise too.
+            lengths[1].finish(catalog, upload).await.ok()?;
+            Some(catalog.read_chunk(lengths[1].id, *hash).await)
+        });
+        assert!(!matches!(read, Some(Err(Error::Damaged { .. }))), "it names a damaged chunk");
+        read.transpose().unwrap();
+    });
 }

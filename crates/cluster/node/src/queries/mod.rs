@@ -14,6 +14,8 @@ mod door;
 mod door_load_tests;
 mod failures;
 mod key_checks;
+#[cfg(test)]
+mod late_link_tests;
 mod leases;
 mod links;
 mod local;
