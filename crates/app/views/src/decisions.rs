@@ -374,4 +374,13 @@ mod tests {
             assert!(held <= reader.memory_bytes());
         }
     }
+
+    #[test]
+    fn a_view_holds_no_more_than_a_node_counts_for_it() {
+        let last_row = (SITE_BYTES + SUSPECT_BYTES) as u64;
+        let held = sites_taken("0", SITES).1.memory_bytes() - last_row;
+        contrail_testkit::open_bug("S194", "the view holds", || {
+            assert!(held <= crate::VIEW_BYTES_MAX, "the view holds {held} bytes");
+        });
+    }
 }

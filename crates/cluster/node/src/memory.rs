@@ -134,4 +134,25 @@ mod tests {
             assert!(parsed <= left, "parsed manifests can take {parsed} bytes, of {left}");
         });
     }
+
+    #[test]
+    fn the_plan_has_room_for_an_explanation() {
+        /// What `contrail_explain` lets the text of one trail take.
+        const TRAIL_BYTES: u64 = 64 * MIB;
+        let plan = MemoryPlan::of(4 << 30);
+        let for_other_work = [
+            plan.chunks + plan.open_recordings + plan.catalog,
+            plan.answer_writers + plan.lingering_answers + plan.written_parts,
+            plan.requests + plan.bodies + plan.audit_entries,
+            plan.streams + plan.read_parts + plan.long_rows,
+            contrail_recording::PLANNING_BYTES_MAX + contrail_catalog::CHUNK_NAMES_BYTES,
+            contrail_answers::COPIES_BYTES_MAX + contrail_peers::QUEUED_BYTES_MAX as u64,
+            (COORDINATED_MAX * contrail_answers::UNCHARGED_BYTES_MAX) as u64,
+            VIEWS * contrail_views::VIEW_BYTES_MAX,
+        ];
+        let left = plan.front() - for_other_work.iter().sum::<u64>();
+        contrail_testkit::open_bug("S193", "explanations have 0 bytes", || {
+            assert!(left >= TRAIL_BYTES, "explanations have {left} bytes");
+        });
+    }
 }

@@ -214,23 +214,41 @@ fn memory_bounds_a_question_about_a_huge_event() {
     }
 }
 
-#[test]
-fn memory_bounds_an_answer_whose_one_set_has_a_million_runs() {
+/// A linked recording, whose one output has a set of `input_bytes / 2` runs.
+fn sum_of_every_other_byte(input_bytes: usize) -> Folder {
     let source = "#include <contrail.h>
-        static unsigned char in[2 << 20];
+        static unsigned char in[INPUT_BYTES];
         int main(void) {
             unsigned sum = 0;
             contrail_recv(in, sizeof in);
             for (unsigned at = 0; at < sizeof in; at += 2) sum += in[at];
             contrail_send(&sum, sizeof sum, 8);
         }";
-    let folder = crate::questions::built(source, &[(1, 7, &"a".repeat(2 << 20))]);
+    let source = source.replace("INPUT_BYTES", &input_bytes.to_string());
+    let folder = crate::questions::built(&source, &[(1, 7, &"a".repeat(input_bytes))]);
     let record = crate::questions::RECORD;
     folder.ok(&format!("{record} rec --checkpoint-every 1e6 && contrail link rec --jobs 1"));
+    folder
+}
+
+#[test]
+fn memory_bounds_an_answer_whose_one_set_has_a_million_runs() {
+    let folder = sum_of_every_other_byte(2 << 20);
     for form in ["", "--json"] {
         let question =
             format!("sources rec --output 0 --policy data --jobs 1 --memory 128MiB {form}");
         let (peak, is_answered) = peak_of(&folder, &question);
         assert!(is_answered && peak <= 128, "{question}: {peak} MiB");
     }
+}
+
+/// With no byte named, `explain` asks a query of its own to choose two.
+#[test]
+fn memory_bounds_an_explanation_whose_rows_have_millions_of_runs() {
+    let folder = sum_of_every_other_byte(5 << 20);
+    let question = "explain rec --input 0 --output 0 --policy data --jobs 1 --memory 128MiB";
+    let (peak, _) = peak_of(&folder, question);
+    contrail_testkit::open_bug("S195", "the command took", || {
+        assert!(peak <= 128, "the command took {peak} MiB");
+    });
 }

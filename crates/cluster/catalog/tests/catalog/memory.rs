@@ -127,6 +127,22 @@ async fn users_who_hold_heavy_recordings_leave_room_for_a_light_one() {
     shelf.for_user(0).open(light.id).await.unwrap();
 }
 
+#[test]
+fn two_users_who_hold_heavy_recordings_leave_room_for_one_of_a_quarter_the_weight() {
+    let outcome = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let Fixture { catalog, .. } = &Fixture::start().await;
+        let heavy = upload_programs(catalog, 2, 4 << 20).await;
+        let middling = upload_programs(catalog, 1, 1 << 20).await[0].id;
+        let weight = shelf(catalog, 1 << 30).0.open(heavy[0].id).await.unwrap().memory_bytes();
+        let (shelf, _folder) = shelf(catalog, Shelf::memory_for(weight + 4096));
+
+        let _first = shelf.for_user(1).open(heavy[0].id).await.unwrap();
+        let _second = shelf.for_user(2).open(heavy[1].id).await.unwrap();
+        shelf.for_user(3).open(middling).await.map(drop)
+    });
+    contrail_testkit::open_bug("S158", "NoRoom", || outcome.unwrap());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_few_requests_at_once_read_a_manifest_that_etcd_lacks() {
     let fixture = Fixture::start().await;
