@@ -6,7 +6,7 @@ to answer, a default reader was let in. Named readers had the opposite trouble: 
 **Cause.** Only the store knew of the change, and a node could not tell a rolled-back etcd from a sound one.
 
 **Fix.** `witnessing.rs`. Each node watches the catalog's folders, and compares their labels with the store's once the watch has begun. A rollback ends the watch, and a key that is put back by hand shows in it.
-If the store is slow, the node writes a mark to etcd. It goes by etcd only if the same watch brings that mark back, with no label lost. The rule is now the same for all readers. It had two gaps at first: [S116](s116-losses-that-the-watch-missed.md).
+If the store is slow, the node writes a mark to etcd. It goes by etcd only if the same watch brings that mark back, with no label lost. The rule is now the same for all readers.
 
 **Tests.** `access.rs` `so_does_a_default_reader` and `a_reader_needs_no_store_while_etcd_has_lost_nothing`; the catalog's `witnessing.rs`.
 

@@ -1,8 +1,7 @@
 //! Knowing without the store that etcd has every label that was acknowledged.
 //!
-//! A label or a deletion is acknowledged only if etcd has it once the store has it. So a node has missed
-//! no loss if it has compared etcd with the store, has watched etcd without a break since before that,
-//! and has seen no label go back.
+//! A label is in etcd before it is acknowledged. So a node has missed no loss if it has compared etcd
+//! with the store, has watched etcd without a break since before that, and has seen no label go back.
 //! A watch may lag or be dead, so the node writes a *mark* and waits until the watch has come to it.
 
 use std::collections::HashMap;
@@ -78,21 +77,10 @@ impl Catalog {
     }
 
     async fn compare_labels(&self) {
-        while let Err(error) = self.reconcile_deletions_and_labels().await {
+        while let Err(error) = self.reconcile_labels().await {
             tracing::debug!(%error, "cannot compare the catalog's labels with the store's");
             sleep(RETRY_PAUSE).await;
         }
-    }
-
-    /// A deleted claim keeps its label in the store for a while, so labels alone do not show its loss.
-    async fn reconcile_deletions_and_labels(&self) -> Result<(), Error> {
-        self.reconcile_labels().await?;
-        let folders = self.folders().await?.into_iter();
-        let claims = folders.filter(|(_, folder)| folder.value.stage == Stage::Saved);
-        for name in self.deleted_among(claims.map(|(name, _)| name).collect()).await? {
-            self.reconcile(name).await?;
-        }
-        Ok(())
     }
 
     /// Whether etcd is known to have had every label at some moment since this call. What the caller

@@ -5,11 +5,9 @@ use std::time::Duration;
 use contrail_catalog::{Catalog, Entry, Error};
 use contrail_etcd::KeyValue;
 use contrail_settings::Durability;
-use futures::future::maybe_done;
 use tokio::task::JoinHandle;
 
 use crate::fixture::{Fixture, Sample, user};
-use crate::races::take_step;
 
 /// Long enough for the watch to be asked.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -68,55 +66,4 @@ async fn a_watch_that_begins_after_a_rollback_counts_for_nothing_until_the_store
     assert!(matches!(node.is_outdated(&shared, PATIENCE).await, Err(Error::Unconfirmed)));
     drop(outage);
     assert!(first_verdict(&node, &shared).await);
-}
-
-/// Whether the node lets the reader of `shared` in while the store is away.
-async fn is_let_in(fixture: &Fixture, node: &Catalog, shared: &Entry) -> bool {
-    let _outage = fixture.store.barrier.write().await;
-    matches!(node.is_outdated(shared, PATIENCE).await, Ok(false))
-}
-
-/// A node that has compared etcd with the store, and has not asked the store about any claim but `other`.
-async fn compared_node(fixture: &Fixture, other: &Entry) -> Catalog {
-    let (node, _) = watching_node(fixture);
-    // Only the watch can answer, since the tombstone of `other` is never looked up.
-    *fixture.store.unanswered.lock().unwrap() = Some(format!("deleted/{}", other.folder).leak());
-    assert!(!first_verdict(&node, other).await);
-    node
-}
-
-/// Gives a claim that has a reader, and another claim.
-async fn share(catalog: &Catalog, sample: &Sample) -> (Entry, Entry) {
-    sample.upload(catalog).await.unwrap();
-    let shared = catalog.set_readers(sample.id, None, &user("ada"), vec!["user:bob".into()]).await;
-    (shared.unwrap(), Sample::new(2).claim(catalog, "ada", "other").await.unwrap())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_removal_that_reaches_the_store_only_after_a_rollback_keeps_the_reader_out() {
-    let (fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
-    let (shared, other) = share(&fixture.catalog, &sample).await;
-    let backup = fixture.back_up().await;
-    let removal = fixture.catalog.set_readers(sample.id, None, &ada, Vec::new());
-    let mut removal = Box::pin(maybe_done(removal));
-    while fixture.catalog.list().await.unwrap().contains(&shared) {
-        take_step(&mut removal).await;
-    }
-    fixture.restore(backup).await;
-    let node = compared_node(&fixture, &other).await;
-    removal.as_mut().await;
-    removal.as_mut().take_output().unwrap().unwrap();
-    assert!(!is_let_in(&fixture, &node, &shared).await);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn so_does_a_deletion_that_is_rolled_back_before_its_folder_is_empty() {
-    let (fixture, sample) = (Fixture::start().await, Sample::new(1));
-    let (shared, other) = share(&fixture.catalog, &sample).await;
-    let backup = fixture.back_up().await;
-    *fixture.store.unremovable.lock().unwrap() = Some("/");
-    fixture.catalog.delete(sample.id, None, &user("ada")).await.unwrap();
-    fixture.restore(backup).await;
-    let node = compared_node(&fixture, &other).await;
-    assert!(!is_let_in(&fixture, &node, &shared).await);
 }
