@@ -65,7 +65,6 @@ mod state;
 mod tails;
 mod uploading;
 mod verdicts;
-mod witnessing;
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -92,7 +91,6 @@ use crate::space::SpaceTracker;
 use crate::state::{AllFolders, lengths_key, pins_key};
 pub use crate::state::{Entry, Label, Length, UploadId};
 pub use crate::uploading::User;
-use crate::witnessing::Witness;
 
 /// What a node keeps of the names of chunks: for its clients, and for its tasks.
 pub const CHUNK_NAMES_BYTES: u64 = 2 * reading::CHUNK_NAMES_BYTES_MAX;
@@ -116,7 +114,6 @@ pub struct Catalog {
     check_step: Duration,
     confirmed: Confirmed,
     restores: Restores,
-    witness: Witness,
     emptying: Emptying,
 }
 
@@ -152,7 +149,6 @@ impl Catalog {
             check_step,
             confirmed: Confirmed::new(),
             restores: Restores::new(),
-            witness: Witness::new(),
             emptying: Emptying::default(),
         }
     }

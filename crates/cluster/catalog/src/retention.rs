@@ -128,18 +128,21 @@ impl Catalog {
     }
 
     async fn advance_clock(&self, step_max: Duration) -> Result<u64, Error> {
-        let host_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let seen =
-            self.etcd.get(CLOCK_KEY).await?.as_ref().map(Seen::<Clock>::decode).transpose()?;
-        let milliseconds = seen.as_ref().map_or(0, |Seen { value: clock, .. }| {
-            let step = host_time.saturating_sub(clock.unix_milliseconds);
-            clock.milliseconds + step.min(step_max.as_millis() as u64)
-        });
-        let unchanged = seen.as_ref().map_or(absent(CLOCK_KEY), Seen::unchanged);
-        let clock = Clock { milliseconds, unix_milliseconds: host_time };
-        match self.change([unchanged], [put(CLOCK_KEY, &clock)]).await? {
-            true => Ok(milliseconds),
-            false => Err(Error::Contended),
+        // A slow write is repeated, and then conflicts with its own first copy.
+        for _ in 0..ATTEMPTS_MAX {
+            let host_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let seen =
+                self.etcd.get(CLOCK_KEY).await?.as_ref().map(Seen::<Clock>::decode).transpose()?;
+            let milliseconds = seen.as_ref().map_or(0, |Seen { value: clock, .. }| {
+                let step = host_time.saturating_sub(clock.unix_milliseconds);
+                clock.milliseconds + step.min(step_max.as_millis() as u64)
+            });
+            let unchanged = seen.as_ref().map_or(absent(CLOCK_KEY), Seen::unchanged);
+            let clock = Clock { milliseconds, unix_milliseconds: host_time };
+            if self.change([unchanged], [put(CLOCK_KEY, &clock)]).await? {
+                return Ok(milliseconds);
+            }
         }
+        Err(Error::Contended)
     }
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Catalog, Error};
 
 /// `UPLOAD`: a [`Folder`].
-pub(crate) const FOLDERS: &str = "/contrail/catalog/uploads/";
+const FOLDERS: &str = "/contrail/catalog/uploads/";
 /// `RECORDING/UPLOAD`: a [`Length`], for each folder from which the recording can be read.
 const LENGTHS: &str = "/contrail/catalog/lengths/";
 /// `UPLOAD/RECORDING`: a [`Lineage`](contrail_recording::Lineage), for each length at which a continuous
@@ -33,8 +33,6 @@ const DELETIONS: &str = "/contrail/catalog/deletions/";
 const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
 const CHECKS: &str = "/contrail/catalog/checks/";
-/// A random number. It is the next key after [`FOLDERS`], so that one watch sees both in order.
-pub(crate) const WATCH_MARK_KEY: &str = "/contrail/catalog/watch-mark";
 pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
 pub(crate) const CLOCK_KEY: &str = "/contrail/catalog/clock";
 pub(crate) const EVICTOR_KEY: &str = "/contrail/catalog/evictor";

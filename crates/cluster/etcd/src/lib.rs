@@ -11,7 +11,6 @@
 
 mod failover;
 mod lease;
-mod watch;
 
 use std::time::Duration;
 
@@ -23,7 +22,6 @@ pub use etcd_client::{
 pub use failover::HEDGE_AFTER;
 use failover::Members;
 pub use lease::Lease;
-pub use watch::{Change, Watch};
 
 /// Each node has one key under this, held by a lease.
 pub const MEMBERS_PREFIX: &str = "/contrail/members/";

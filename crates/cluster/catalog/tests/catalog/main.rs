@@ -15,7 +15,6 @@ mod races;
 mod rollback;
 mod space;
 mod tails;
-mod witnessing;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
