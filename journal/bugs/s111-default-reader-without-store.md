@@ -14,3 +14,6 @@ Then each node watched the labels in etcd, and went by etcd only while its watch
 But etcd's watchers then grew with the nodes, which `a_node_costs_no_more_among_sixty_four_than_among_eight` forbids, so it was undone.
 
 **Left to try.** Only the few nodes that watch the list of members could keep that watch, and vouch for etcd to the others.
+That watch also had two holes, which `9c18a7f` mended and has tests for: a label that reaches the store only after the comparison, and a deletion that is rolled back.
+
+**A neighbour, seen by reading.** After a rollback, a list can show a former reader a deleted claim, until that claim is compared with the store or cleaned. Its bytes are not served.
