@@ -243,19 +243,26 @@ fn waits_alone_and_overtaken(seed: u64) -> [Duration; 2] {
 }
 
 fn waits_of_a_replay_of(replay: Duration, seed: u64) -> [Duration; 2] {
-    let strategy = [Strategy::Backward, Strategy::PruneThenForward][seed as usize % 2];
     [0, 4].map(|count| {
-        let (mut cluster, nodes) = cluster(seed, 3, 2);
-        cluster.pace.best_luck = 1.0;
-        let subject = spanning(&mut cluster);
-        let question = subject.question_between([[0.0, 0.1], [0.9, 1.0]], Policy::Data, strategy);
-        let mut later = askers(&mut cluster, count, 2, seconds(3));
-        cluster.pace.replay = replay;
-        let query = admit(&mut cluster, nodes[0], &question.unwrap());
-        assert!(keep_asking(&mut cluster, &mut later, DEADLINE, is_answered(query)), "it starves");
+        let (cluster, wait) = replay_beside(count, replay, seed);
         assert!(count == 0 || cluster.tally.count("queries answered") > 5, "{}", cluster.tally);
-        cluster.wait(query).unwrap()
+        wait
     })
+}
+
+/// Runs a query on six cores beside so many clients who keep asking narrow ones, until it is answered. Gives its wait.
+fn replay_beside(clients: usize, replay: Duration, seed: u64) -> (Cluster, Duration) {
+    let strategy = [Strategy::Backward, Strategy::PruneThenForward][seed as usize % 2];
+    let (mut cluster, nodes) = cluster(seed, 3, 2);
+    cluster.pace.best_luck = 1.0;
+    let subject = spanning(&mut cluster);
+    let question = subject.question_between([[0.0, 0.1], [0.9, 1.0]], Policy::Data, strategy);
+    let mut later = askers(&mut cluster, clients, 2, seconds(3));
+    cluster.pace.replay = replay;
+    let query = admit(&mut cluster, nodes[0], &question.unwrap());
+    assert!(keep_asking(&mut cluster, &mut later, DEADLINE, is_answered(query)), "it starves");
+    let wait = cluster.wait(query).unwrap();
+    (cluster, wait)
 }
 
 #[test]
@@ -267,9 +274,16 @@ fn later_narrow_queries_leave_an_accepted_query_half_of_the_cores() {
     });
 }
 
+/// A fifth more leaves the six cores time for four narrow queries at most. Refusing all, or idling, is no way out.
 #[test]
 fn later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth() {
-    let [alone, beside] = waits_alone_and_overtaken(1);
+    let [(_, alone), (mut cluster, beside)] =
+        [0, 4].map(|clients| replay_beside(clients, seconds(60), 1));
+    let replayed = Duration::from_millis(cluster.tally.count("core-milliseconds of replay"));
+    assert!(replayed >= (6 * beside).mul_f64(0.8), "the cores worked {replayed:?} in {beside:?}");
+    assert!(cluster.tally.count("queries answered") > 1, "{}", cluster.tally);
+    cluster.await_endings(DEADLINE);
+    assert_eq!(cluster.tally.count("queries failed by failing tasks"), 0);
     open_bug("O3", "became", || {
         assert!(beside <= alone.mul_f64(1.2), "{alone:?} became {beside:?}")
     });
