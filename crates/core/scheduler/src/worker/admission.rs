@@ -5,6 +5,9 @@
 //! would stay full and make every job wait. So the bound is a window, as in TCP. It grows by one
 //! when a place is given back, and shrinks by one with each refusal once refusals are frequent.
 //!
+//! A job that sinks to this class counts too, but this gate cannot stop such jobs from coming. So they never take
+//! a window's least places.
+//!
 //! There is a window for each thing that makes a later job wait: jobs, recordings to replay, and expensive reads
 //! of a graph. What a read costs shows only as it runs, so a new one counts by the latest that were like it.
 //! That is only a guess. So while the window might be full, the verdict on a read waits until those before it
@@ -53,6 +56,8 @@ struct Place {
     user: UserId,
     /// False for a read that has sunk to another class, where it has a place too.
     is_in_class: bool,
+    /// It was admitted to a better class.
+    has_sunk: bool,
     /// Jobs on one recording share their replays or belong to one incident, so they count once.
     cold_recording: Option<[u8; 32]>,
     read: Option<Read>,
@@ -171,7 +176,7 @@ impl Worker {
             if claim.gate() != class || (claim.is_expensive && !is_busy && !may_be_busy_elsewhere) {
                 (place.read, place.expense) = (None, 0.0);
             }
-            place.is_in_class = claim.class == class;
+            (place.is_in_class, place.has_sunk) = (claim.class == class, claim.first_gate < class);
             place.cold_recording.take_if(|_| claim.class != class);
             place.is_in_doubt &= is_busy;
             (place.is_in_class || place.read.is_some()).then_some(place)
@@ -186,9 +191,8 @@ impl Claim {
         (!self.awaits_verdict).then_some(self.is_admitted)
     }
 
-    /// The class whose gate judges it. A read's cost is not known then, so only its shape counts.
     fn gate(&self) -> Class {
-        if let Method::Read { .. } = self.job.method { self.job.best_class } else { self.class }
+        gate_of(&self.job, self.class)
     }
 
     fn has_place(&self) -> bool {
@@ -227,6 +231,7 @@ impl Gate {
         Place {
             user: claim.job.user,
             is_in_class: true,
+            has_sunk: false,
             cold_recording: claim.is_cold.then_some(claim.job.series.run),
             read,
             expense: read.map_or(0.0, chance),
@@ -250,7 +255,13 @@ impl Gate {
         let is_modest = self.greed.is_modest(new.user);
         let has_spare =
             is_modest || self.greed.has_turn(new.user, equals.iter().map(|one| one.user));
-        let (all, by_equals) = (taken(places), taken(&equals));
+        let [with_sunk, without_sunk] = [true, false].map(|counts_sunk| {
+            let counted = |places: &[Place]| {
+                let counts = |one: &Place| counts_sunk || !one.has_sunk;
+                taken(&Vec::from_iter(places.iter().copied().filter(counts)))
+            };
+            (counted(places), counted(&equals))
+        });
         let recordings = new.cold_recording.is_some_and(is_new).then_some(RECORDINGS);
         let mut needed = [Some(JOBS), recordings, new.read.map(window_of)].into_iter().flatten();
         let has_place = needed.all(|index| {
@@ -260,8 +271,16 @@ impl Gate {
             let size = if is_risked { window.limits[2] } else { window.size };
             let is_closed =
                 index == RECORDINGS && new.would_overtake && window.is_overloaded() && !is_modest;
-            let has_room = !is_closed && by_equals[index] < size + usize::from(has_spare);
-            window.admits(all[index], has_room, now)
+            let fits = |(all, by_equals): ([usize; WINDOWS], [usize; WINDOWS]), size: usize| {
+                by_equals[index] < size + usize::from(has_spare)
+                    && all[index] < OVERBOOKING_FACTOR * window.limits[2]
+            };
+            let has_place =
+                !is_closed && (fits(with_sunk, size) || fits(without_sunk, window.limits[0]));
+            if !has_place {
+                window.note_refusal(now);
+            }
+            has_place
         });
         if !has_place {
             self.refused_at = Some(now);
@@ -309,6 +328,11 @@ impl Gate {
     }
 }
 
+/// The class whose gate judges a job. A read's cost is not known then, so only its shape counts.
+pub(super) fn gate_of(job: &Job, class: Class) -> Class {
+    if let Method::Read { .. } = job.method { job.best_class } else { class }
+}
+
 fn window_of(read: Read) -> usize {
     if read.is_one_part { ONE_PART_READS } else { MANY_PART_READS }
 }
@@ -343,13 +367,9 @@ impl Window {
         }
     }
 
-    fn admits(&mut self, taken: usize, has_room: bool, now: Tick) -> bool {
-        let has_place = has_room && taken < OVERBOOKING_FACTOR * self.limits[2];
-        if !has_place {
-            (self.recent_refusals, self.used_at) = (self.recent_refusals + 1.0, now);
-            self.size = self.limits[0].max(self.size - usize::from(self.is_overloaded()));
-        }
-        has_place
+    fn note_refusal(&mut self, now: Tick) {
+        (self.recent_refusals, self.used_at) = (self.recent_refusals + 1.0, now);
+        self.size = self.limits[0].max(self.size - usize::from(self.is_overloaded()));
     }
 
     fn is_overloaded(&self) -> bool {

@@ -97,6 +97,8 @@ struct Session {
 struct Claim {
     job: Arc<Job>,
     class: Class,
+    /// The class whose gate would have judged it when it came here.
+    first_gate: Class,
     tier: (Class, u32),
     tier_on_disk: (Class, u32),
     is_cold: bool,
@@ -368,6 +370,7 @@ impl Worker {
             let (is_admitted, awaits_verdict, since) = (true, false, context.now);
             let mut claim = Claim {
                 width: reads::width(&job, cores),
+                first_gate: admission::gate_of(&job, class),
                 job,
                 class,
                 tier,
