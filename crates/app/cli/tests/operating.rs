@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use contrail_launcher::testing::{StartSlot, TestCluster};
+use contrail_launcher::testing::{StartSlot, TestCluster, describe_processes};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -37,12 +37,15 @@ impl Folder {
     }
 
     fn run(&self) -> Child {
-        self.command("run").stderr(Stdio::null()).spawn().unwrap()
+        self.command("run").spawn().unwrap()
     }
 }
 
 impl Drop for Folder {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprint!("{}", describe_processes(&self.0));
+        }
         self.command("down").output().unwrap();
     }
 }
@@ -197,6 +200,34 @@ fn many_hosts_restart_what_ends_survive_a_power_cut_and_take_a_new_node() {
     assert_eq!(init(&scratch, &hosts(0, &roles)).status.code(), Some(2));
     drop(configs);
     runners.into_iter().for_each(|mut each| assert!(each.wait().unwrap().success()));
+}
+
+/// A supervisor that was killed holds its lock until the last of its threads has ended.
+#[test]
+fn a_host_waits_for_the_end_of_its_earlier_supervisors() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage";
+    let file = hosts(6, &[core, core, core, "storage gateway", "gateway"]);
+    assert!(init(&scratch, &file).status.success());
+    let host = Folder(scratch.path().join("cluster/hosts/h0"));
+    let refusal = host.command("status --check").output().unwrap().stderr;
+    let refusal = String::from_utf8(refusal).unwrap();
+    assert!(refusal.contains("monitor-h0 is down; see"), "{refusal}");
+
+    fs::create_dir_all(host.0.join("run/etcd-h0")).unwrap();
+    let lock = fs::File::create(host.0.join("run/etcd-h0/lock")).unwrap();
+    lock.lock().unwrap();
+    let mut runner = host.run();
+    // On a slow machine this only makes the test miss the lock.
+    std::thread::sleep(Duration::from_secs(1));
+    lock.unlock().unwrap();
+    eventually("a supervisor", || {
+        assert_eq!(runner.try_wait().unwrap(), None);
+        let refusal = host.command("status --check").output().unwrap().stderr;
+        String::from_utf8(refusal).unwrap().contains("etcd-h0 is waiting for etcd-h1")
+    });
+    drop(host);
+    assert!(runner.wait().unwrap().success());
 }
 
 #[test]

@@ -209,7 +209,9 @@ fn status(site: &Site, write: fn(&[Status]) -> String, patience: Option<Duration
         .is_none_or(|limit| site::holds_within(limit, || site.processes.iter().all(is_ready)));
     let statuses: Vec<_> = site.processes.iter().map(Process::status).collect();
     std::io::stdout().write_all(write(&statuses).as_bytes())?;
-    ensure!(in_time, "not every process is ready");
+    let unready = statuses.iter().filter(|status| status.state != State::Ready);
+    let unready = String::from_iter(unready.map(|status| format!("\n  {status}")));
+    ensure!(in_time, "not every process is ready{unready}");
     Ok(())
 }
 

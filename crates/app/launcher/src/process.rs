@@ -3,6 +3,7 @@
 //! A supervisor holds a lock on a file for as long as it lives, and writes its progress beside it.
 //! So nothing that a crash or a power loss leaves behind can be taken for a running process.
 
+use std::fmt;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -167,6 +168,18 @@ impl Process {
         self.run_folder().join(match order {
             Order::Stop => "stop",
         })
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (name, state) = (&self.name, format!("{:?}", self.state).to_lowercase());
+        let detail = match self.state {
+            _ if self.detail.is_empty() => String::new(),
+            State::Waiting => format!(" {}", self.detail),
+            _ => format!(": {}", self.detail),
+        };
+        write!(formatter, "{name} is {state}{detail}; see {}", self.log.display())
     }
 }
 

@@ -75,11 +75,8 @@ impl Site {
     /// Runs every process, and starts again any that ends, until told to stop.
     pub(crate) fn run(&self) -> Result<()> {
         for process in &self.processes {
-            ensure!(
-                !process.has_supervisor(),
-                Misuse(format!("{} is running already", process.name))
-            );
-            process.withdraw(Order::Stop);
+            let problem = format!("{} is running already", process.name);
+            ensure!(needs_supervisor(process)?, Misuse(problem));
         }
         thread::scope(|scope| {
             for process in &self.processes {

@@ -26,6 +26,8 @@ const STOP_GRACE: Duration = Duration::from_secs(3);
 const LOCK_TRIES: u32 = 10;
 /// A log that passes this size is moved to `NAME.log.old`.
 const LOG_BYTES_MAX: u64 = 64 << 20;
+/// Tells the supervisor's lines in a log from the daemon's.
+pub(crate) const NOTE_MARK: &str = " supervisor: ";
 const TOOL_LIMIT: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
@@ -279,7 +281,7 @@ impl Drop for Helper {
 }
 
 pub(crate) fn write_note(mut log: &File, message: &str) {
-    let line = format!("{} supervisor: {message}\n", time::UtcDateTime::now());
+    let line = format!("{}{NOTE_MARK}{message}\n", time::UtcDateTime::now());
     // A full disk must not end the supervisor.
     let _ = log.write_all(line.as_bytes());
 }

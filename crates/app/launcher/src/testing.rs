@@ -18,12 +18,18 @@ use crate::cluster_file::Port;
 use crate::local::{self, Shape};
 use crate::process::Process;
 use crate::site::{self, Site};
-use crate::supervisor::{Guarding, POLL, Supervisor};
-use crate::{Role, Status, ceph, cluster_folder, etcd, node};
+use crate::supervisor::{Guarding, NOTE_MARK, POLL, Supervisor};
+use crate::{Role, State, Status, ceph, cluster_folder, etcd, node};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
 const CORES_PER_NODE: u32 = 2;
 const CORES_PER_START: u32 = 6;
+/// Of a supervisor's notes, and of its daemon's lines.
+const LOG_LINES_SHOWN: usize = 10;
+/// These are shown even for a process that is ready, which it may be between two crashes.
+const CRASH_LINES_SHOWN: usize = 5;
+const CRASH_MARKS: [&str; 4] = ["FAILED ceph_assert", "ceph_abort_msg", "Caught signal", "panic"];
+const LOG_LINE_LENGTH_MAX: usize = 240;
 
 /// Processes are named `etcd-0` to `etcd-2`, `monitor-0` to `monitor-2`, `storage-0` to
 /// `storage-4`, `gateway-0`, `gateway-1`, and `node-0` onwards. Dropping it stops them all.
@@ -50,6 +56,37 @@ pub struct StartSlot {
 /// For a daemon that a test starts by itself. Dropping a handle cannot end it if the test is killed.
 pub fn die_with_this_thread(command: &mut Command) {
     crate::supervisor::die_with_this_thread(command);
+}
+
+/// For a test that fails: how each process of a cluster's or a host's folder is doing. The logs of
+/// those that are not ready follow, since a test's files may be gone when somebody reads its output.
+pub fn describe_processes(folder: &Path) -> String {
+    match Site::open(folder) {
+        Ok(site) => site.processes.iter().map(|process| describe(&process.status())).collect(),
+        Err(error) => format!("{error:#}\n"),
+    }
+}
+
+fn describe(status: &Status) -> String {
+    let log = std::fs::read(&status.log).unwrap_or_default();
+    if log.is_empty() && status.state == State::Down {
+        return format!("{} has never started\n", status.name);
+    }
+    let is_as_meant = status.state == State::Ready || status.detail == "stopped";
+    let limit = if is_as_meant { 0 } else { LOG_LINES_SHOWN };
+    // Each kind has its own count, or a daemon's chatter would crowd out the rest.
+    let (mut crashes, mut notes, mut others) = (CRASH_LINES_SHOWN, limit, limit);
+    let log = String::from_utf8_lossy(&log);
+    let shown = Vec::from_iter(log.lines().rev().filter(|line| !line.is_empty()).filter(|line| {
+        let left = match CRASH_MARKS.iter().any(|mark| line.contains(mark)) {
+            true => &mut crashes,
+            false if line.contains(NOTE_MARK) => &mut notes,
+            false => &mut others,
+        };
+        left.checked_sub(1).map(|fewer| *left = fewer).is_some()
+    }));
+    let lines = shown.iter().rev().map(|line| format!("  | {line:.LOG_LINE_LENGTH_MAX$}\n"));
+    format!("{status}\n{}", String::from_iter(lines))
 }
 
 impl StartSlot {
@@ -276,6 +313,7 @@ impl TestCluster {
     }
 
     fn keep_logs(&mut self) {
+        eprint!("{}", describe_processes(self.folder.path()));
         self.folder.disable_cleanup(true);
         // The data is large, and a failure to remove it should not hide the test's own.
         let _ = self.site.stop();

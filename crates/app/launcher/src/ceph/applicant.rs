@@ -86,7 +86,7 @@ impl Applicant {
         match self.state(setup)?.as_str() {
             "active" if self.stage == Stage::Done => Ok(Phase::Serving),
             "active" => self.finish(setup, admission),
-            "preboot" => self.apply(setup, admission),
+            "preboot" | "booting" => self.apply(setup, admission),
             _ => Ok(Phase::Joining),
         }
     }
@@ -96,12 +96,20 @@ impl Applicant {
         Ok(status["state"].as_str().unwrap_or_default().to_owned())
     }
 
+    /// A daemon that is `booting` has asked the monitors to join. If its gate closed just before,
+    /// they have dropped that request, and it sends another only when the gate moves again.
+    fn is_at_its_gate(&self, setup: &Setup, map: &Map) -> Result<bool> {
+        let is_shut_out = map.daemon(self.id).is_some_and(|it| !it.is_up() && it.has(CLOSED));
+        let state = self.state(setup)?;
+        Ok(state == "preboot" || state == "booting" && is_shut_out)
+    }
+
     fn apply(&mut self, setup: &Setup, admission: &mut Admission) -> Result<Phase> {
         self.stage = Stage::Applying;
         let session = setup.connect(ADMINISTRATOR)?;
         let (noted, map) = (Noted::read(&session)?, Map::read(&session)?);
         // The announcement must not be about a joining that has happened meanwhile.
-        if self.state(setup)? != "preboot" {
+        if !self.is_at_its_gate(setup, &map)? {
             return Ok(Phase::Joining);
         }
         announcements::announce(&session, &map, self.id, self.standing)?;

@@ -11,6 +11,7 @@ mod history;
 mod keys;
 mod map;
 mod monitor;
+mod newcomers;
 mod news;
 mod pause;
 mod plan;

@@ -16,7 +16,9 @@ use super::announcements::{self, Standing};
 use super::applicant::{Applicant, Phase};
 use super::map::{Map, Tree};
 use super::stores::{self, Identity, Store};
-use super::{ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, groups, history, news, space};
+use super::{
+    ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, groups, history, newcomers, news, space,
+};
 use crate::process::State;
 use crate::supervisor::{Crashed, Daemon, Ended, Helper, Stopped, Supervisor};
 
@@ -158,6 +160,7 @@ impl<'a> Storage<'a> {
         if !identity.is_in(&map) {
             return Ok(false);
         }
+        newcomers::make_ordinary(session, &map)?;
         let tree = Tree::read(session)?;
         for id in
             tree.daemons_of(&self.supervisor.process.name).iter().filter(|&&id| id != identity.id)

@@ -1,6 +1,7 @@
 //! The whole store, through S3.
 
 mod joining;
+mod new_disks;
 
 use std::fs;
 use std::time::Duration;

@@ -52,17 +52,28 @@ fn tell_at(socket: &str, request: &Value) -> std::io::Result<String> {
     std::io::read_to_string(socket.take(u32::from_be_bytes(length).into()))
 }
 
-/// Answers in the place of a daemon that takes itself for active, until it is told to leave its monitor.
-fn await_order_to_connect_anew(pid: u32) {
-    const ANSWER: &[u8] = b"\0\0\0\x12{\"state\":\"active\"}";
+/// Listens in the place of the daemon `pid`, whose own socket must have been removed.
+fn stand_in_for(pid: u32) -> UnixListener {
     let listener = UnixListener::bind(socket_of(pid)).unwrap();
     listener.set_nonblocking(true).unwrap();
-    let is_order = |mut socket: UnixStream| {
-        let mut request = Vec::new();
-        // Either call fails only if the supervisor has given up waiting, and then it asks again.
-        let _ = BufReader::new(&socket).read_until(0, &mut request);
-        let _ = socket.write_all(ANSWER);
-        let request = String::from_utf8(request).unwrap();
+    listener
+}
+
+/// Returns the request.
+fn reply(mut socket: UnixStream, answer: &Value) -> String {
+    let (mut request, answer) = (Vec::new(), answer.to_string());
+    let length = u32::try_from(answer.len()).unwrap().to_be_bytes();
+    // Either call fails only if the supervisor has given up waiting, and then it asks again.
+    let _ = BufReader::new(&socket).read_until(0, &mut request);
+    let _ = socket.write_all(&[&length, answer.as_bytes()].concat());
+    String::from_utf8(request).unwrap()
+}
+
+/// Answers in the place of a daemon that takes itself for active, until it is told to leave its monitor.
+fn await_order_to_connect_anew(pid: u32) {
+    let listener = stand_in_for(pid);
+    let is_order = |socket| {
+        let request = reply(socket, &json!({ "state": "active" }));
         assert!(!request.contains("get_latest_osdmap"), "that can block the socket for good");
         request.contains("config set") && request.contains("mon_client_ping_timeout")
     };
@@ -394,4 +405,25 @@ fn a_supervisor_has_its_daemon_ask_whether_it_is_down_in_a_way_that_cannot_block
     store.ceph("osd set", "key=noup");
     store.ceph("osd down", &format!("ids={}", store.id_of("storage-0")));
     await_order_to_connect_anew(pid);
+}
+
+/// The moment between a daemon's look at its gate and its request cannot be forced, so the test
+/// answers in its place. The store's flag keeps the real one from joining.
+#[test]
+fn a_daemon_whose_gate_closed_as_it_asked_to_join_is_let_in_again() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.await_calm();
+    let (id, pid) = (store.id_of("storage-0"), store.await_pid("storage-0"));
+    store.ceph("osd set", "key=noup");
+    fs::remove_file(socket_of(pid)).unwrap();
+    store.ceph("osd set-group", &format!("flags=noup who=[\"osd.{id}\"]"));
+    store.ceph("osd down", &format!("ids={id}"));
+    let listener = stand_in_for(pid);
+    let answer = json!({ "state": "booting", "osd": { "op_w": 0, "op_rw": 0, "subop": 0 } });
+    eventually("an open gate", || {
+        listener.incoming().map_while(Result::ok).for_each(|socket| drop(reply(socket, &answer)));
+        let states = store.map()["osds"][id]["state"].take();
+        if states.as_array().unwrap().contains(&json!("noup")) { Err(states) } else { Ok(()) }
+    });
 }
