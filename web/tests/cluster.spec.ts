@@ -1,7 +1,7 @@
 // The page as a cluster's nodes serve it.
 
 import { readFile } from "node:fs/promises";
-import { expect, type Page } from "@playwright/test";
+import { expect, type Page, type Request } from "@playwright/test";
 import {
   button,
   byte,
@@ -19,6 +19,15 @@ import {
 async function signIn(page: Page, token: string) {
   await page.getByLabel("Your token").fill(token);
   await page.keyboard.press("Enter");
+}
+
+/** Repeats a request only while it is `unavailable`, as any client must. The next reply counts. */
+async function firstAnswer(page: Page, url: string, token: string) {
+  const ask = () => page.request.get(url, { headers: { authorization: `Bearer ${token}` } });
+  let reply = await ask();
+  while (reply.status() === 503) reply = await ask();
+  expect(reply.status()).toBe(200);
+  return reply.json();
 }
 
 test("a wrong reply leads to its cause, and a colleague sees the same", async ({
@@ -96,10 +105,11 @@ test("three million results stream, page and narrow", async ({ page, cluster, ec
   const recording = await cluster.contrail("upload", echo);
   const [inputs, outputs] = [region(page, "inputs"), region(page, "outputs")];
   const replies: Promise<number>[] = [];
-  page.on("requestfinished", (request) => {
+  const weigh = (request: Request) => {
     if (request.url().includes("/v1/"))
       replies.push(request.sizes().then((sizes) => sizes.responseBodySize));
-  });
+  };
+  page.on("requestfinished", weigh);
   await page.goto(`${cluster.urls[0]}/#/recordings/${recording}?channel=10-12`);
   await signIn(page, cluster.token);
   await button(page, "Where did the outputs come from?").click();
@@ -121,6 +131,8 @@ test("three million results stream, page and narrow", async ({ page, cluster, ec
     await expectSpelled(inputs, "lit", "c");
   });
 
+  // A later reply's size would be awaited by nobody, and fail the test if the page closed first.
+  page.off("requestfinished", weigh);
   // What keeps the page quick on any machine is that little ever reaches it.
   expect(Math.max(...(await Promise.all(replies)))).toBeLessThan(500_000);
   expect(await page.locator("*").count()).toBeLessThan(10_000);
@@ -219,11 +231,8 @@ test("a recording is linked, and running queries show their graph or their epoch
       await expect(progress).toContainText(/[1-9]\d* reused/);
       await expect(region(page, "outputs")).toContainText("parcel P0 ");
       for (const url of cluster.urls) {
-        const headers = { authorization: `Bearer ${cluster.token}` };
-        const reply = await page.request.get(`${url}/v1${page.url().split("#")[1]}/epochs`, {
-          headers,
-        });
-        expect((await reply.json()).epochs).not.toEqual([]);
+        const route = `${url}/v1${page.url().split("#")[1]}/epochs`;
+        expect((await firstAnswer(page, route, cluster.token)).epochs.length).toBeGreaterThan(0);
       }
     }));
 });

@@ -5,6 +5,9 @@
 //! only what it cannot do, and otherwise *gives way*: it is slower to call itself ready and to adopt
 //! a query, and tells those who read from it. A healthy node then wins each race, and if there is
 //! none, work goes on.
+//!
+//! Giving up a query throws work away, and its successor may need the store even to begin. So a
+//! coordinator that has lost the store first asks others whether they have lost it too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,10 +15,12 @@ use std::time::Duration;
 
 use contrail_engine::Engine;
 use contrail_etcd::Etcd;
-use contrail_peers::{Dialer, Peer, Roster};
+use contrail_peers::{Dialer, Member, Peer, Roster};
 use contrail_store::Gateways;
-use futures::FutureExt;
 use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rand::seq::SliceRandom;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -41,6 +46,8 @@ pub(crate) enum HealthCondition {
     /// It has no etcd, and needs that to find a recording in the store.
     NoCatalog,
     NoStore,
+    /// It has no store, and others seem to have it. Only a node that coordinates finds this out.
+    AloneWithoutStore,
     /// It cannot call its peers, or they cannot call it.
     NoPeers,
     Slow,
@@ -50,21 +57,25 @@ pub(crate) struct Health {
     conditions: watch::Sender<BTreeSet<HealthCondition>>,
     roster: Arc<Roster>,
     dialer: Dialer,
+    store: Gateways,
     peers_needed: Notify,
+    store_witnesses_needed: Notify,
 }
 
 impl Health {
-    pub(crate) fn new(roster: Arc<Roster>, dialer: Dialer) -> Arc<Health> {
+    pub(crate) fn new(roster: Arc<Roster>, dialer: Dialer, store: Gateways) -> Arc<Health> {
         Arc::new(Health {
             conditions: Default::default(),
             roster,
             dialer,
+            store,
             peers_needed: Notify::new(),
+            store_witnesses_needed: Notify::new(),
         })
     }
 
     /// Looks for bad conditions, and keeps the engine told of them. Never returns.
-    pub(crate) async fn watch(&self, etcd: &Etcd, store: &Gateways, engine: &Engine) {
+    pub(crate) async fn watch(&self, etcd: &Etcd, engine: &Engine) {
         let tell_engine = async {
             let mut changes = self.conditions.subscribe();
             while changes.changed().await.is_ok() {
@@ -78,7 +89,7 @@ impl Health {
             }
         };
         let watch_store =
-            store.watch_reach(|in_reach| self.set(HealthCondition::NoStore, !in_reach));
+            self.store.watch_reach(|in_reach| self.set(HealthCondition::NoStore, !in_reach));
         let watch_etcd = async {
             let mut silence = etcd.silence();
             while silence.changed().await.is_ok() {
@@ -101,7 +112,14 @@ impl Health {
                 sleep(WITNESS_INTERVAL).await;
             }
         };
-        tokio::join!(tell_engine, watch_store, watch_etcd, watch_peers, self.watch_pace());
+        tokio::join!(
+            tell_engine,
+            watch_store,
+            watch_etcd,
+            watch_peers,
+            self.watch_others_reach(),
+            self.watch_pace()
+        );
     }
 
     /// For work that may have to look in the catalog.
@@ -133,9 +151,24 @@ impl Health {
         !self.conditions.borrow().is_empty()
     }
 
+    /// Whether it has a condition that the others are not known to share.
+    pub(crate) fn may_be_worse_off(&self) -> bool {
+        self.conditions.borrow().iter().any(|&condition| condition != HealthCondition::NoStore)
+    }
+
+    /// For a peer that has lost the store. An idle node cannot know without trying.
+    pub(crate) async fn reaches_store(&self) -> bool {
+        !self.has(&[HealthCondition::NoStore])
+            && tokio::select! {
+                is_answered = self.store.answers_probe(rand::random()) => is_answered,
+                () = self.persists(&[HealthCondition::NoStore], Duration::ZERO) => false,
+            }
+    }
+
     /// Has the peers checked soon. Only nodes that coordinate ask, so an idle one sends nothing.
     pub(crate) fn rely_on_peers(&self) {
         self.peers_needed.notify_one();
+        self.store_witnesses_needed.notify_one();
     }
 
     /// For a node about to blame another: whether the fault might as well be its own.
@@ -181,13 +214,56 @@ impl Health {
     /// With a single peer there is no telling which of the two is at fault.
     async fn is_called_back(&self) -> bool {
         let me = self.roster.me().peer.id;
-        let others: Vec<Peer> = self.roster.with_known(|mut members| {
-            members.retain(|member| member.peer.id != me);
-            members.sort_by_key(|member| member.peer.id.0.wrapping_sub(me.0));
-            members.iter().take(WITNESSES).map(|member| member.peer.clone()).collect()
-        });
+        let others =
+            self.witnesses(|others| others.sort_by_key(|one| one.peer.id.0.wrapping_sub(me.0)));
         let calls = others.iter().map(|peer| self.dialer.echo(peer).boxed());
         others.len() < 2 || select_ok(calls).await.is_ok()
+    }
+
+    /// The first few of the other members, once `arrange` has put them in order.
+    fn witnesses(&self, arrange: impl FnOnce(&mut [&Member])) -> Vec<Peer> {
+        let me = self.roster.me().peer.id;
+        self.roster.with_known(|mut members| {
+            members.retain(|member| member.peer.id != me);
+            arrange(&mut members);
+            members.iter().take(WITNESSES).map(|member| member.peer.clone()).collect()
+        })
+    }
+
+    async fn watch_others_reach(&self) {
+        let mut changes = self.conditions.subscribe();
+        loop {
+            self.persists(&[HealthCondition::NoStore], Duration::ZERO).await;
+            let keep_asking = async {
+                loop {
+                    self.store_witnesses_needed.notified().await;
+                    self.set(HealthCondition::AloneWithoutStore, self.may_others_reach().await);
+                    sleep(WITNESS_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                () = keep_asking => {}
+                _ = changes.wait_for(|now| !now.contains(&HealthCondition::NoStore)) => {}
+            }
+            self.set(HealthCondition::AloneWithoutStore, false);
+        }
+    }
+
+    /// Whether a witness reaches the store, or none of them could be asked. They are drawn anew each
+    /// time, since any few may be cut off together with this node.
+    async fn may_others_reach(&self) -> bool {
+        let others = self.witnesses(|others| others.shuffle(&mut rand::rng()));
+        let mut replies: FuturesUnordered<_> =
+            others.iter().map(|peer| self.dialer.reaches_store(peer)).collect();
+        let mut has_company = others.is_empty();
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(true) => return true,
+                Ok(false) => has_company = true,
+                Err(_) => {}
+            }
+        }
+        !has_company
     }
 
     async fn watch_pace(&self) {

@@ -108,7 +108,7 @@ pub async fn run(
         () = roster.attend(|| engine::avoid_the_dead(engine, roster)) => {}
         () = queries.run_reaper() => {}
         () = queries.follow_workers() => {}
-        () = health.watch(etcd, &node.storage.gateways, engine) => {}
+        () = health.watch(etcd, engine) => {}
     }
     // The spool has the entries too, so a stalled store does not hold the node back.
     let audit = tokio::time::timeout(LEAVE_TIMEOUT / 3, node.audit.store_waiting());
@@ -146,7 +146,7 @@ impl Node {
         let roster = Roster::new(etcd.clone(), introduce(settings));
         let dialer = Dialer::new(roster.clone(), credentials);
         let links = Links::new(dialer.clone());
-        let health = Health::new(roster.clone(), dialer.clone());
+        let health = Health::new(roster.clone(), dialer.clone(), storage.gateways.clone());
         let engine = engine::start(
             roster.me().peer.id,
             settings,

@@ -107,6 +107,12 @@ impl Dialer {
         response.map_err(|status| self.failed(peer, status))?.into_inner().read()
     }
 
+    /// Whether the store answers the peer. A peer of 0.1.0 cannot say, which is an error.
+    pub async fn reaches_store(&self, peer: &Peer) -> Result<bool, Error> {
+        let response = self.reader(peer).await?.try_store(addressed(peer, wire::Nothing {})).await;
+        Ok(response.map_err(|status| self.failed(peer, status))?.into_inner().is_in_reach)
+    }
+
     /// Succeeds if this node can call the peer, and the peer can call this node.
     pub async fn echo(&self, peer: &Peer) -> Result<(), Error> {
         let response = self.reader(peer).await?.echo(self.signed(peer, wire::Nothing {})).await;
@@ -172,7 +178,7 @@ impl Dialer {
         if refused || status.code() == Code::FailedPrecondition {
             self.roster.note_refusal(peer.id);
         }
-        if status.code() != Code::NotFound {
+        if !matches!(status.code(), Code::NotFound | Code::Unimplemented) {
             for purpose in [Purpose::Calls, Purpose::Files] {
                 self.reading.invalidate(&(peer.id, purpose));
             }

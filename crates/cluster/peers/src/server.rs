@@ -31,7 +31,9 @@ pub trait Host: Send + Sync + 'static {
     fn follow(&self, query: &str, after: Option<u64>) -> Option<BoxStream<'static, Piece>>;
     async fn inspect(&self, query: &str) -> Option<Progress>;
     async fn read_blob(&self, blob: u64, item: Option<u32>, offset: u64) -> Option<Bytes>;
-    async fn epochs(&self, query: &str) -> EpochList;
+    /// `None` if this node does not coordinate the query, or has no list yet.
+    async fn epochs(&self, query: &str) -> Option<EpochList>;
+    async fn reaches_store(&self) -> bool;
     fn load(&self) -> NodeLoad;
     /// Whether another node might well coordinate better.
     fn is_degraded(&self) -> bool;
@@ -130,7 +132,15 @@ impl wire::peer_server::Peer for Service {
         &self,
         request: Request<wire::InspectRequest>,
     ) -> Result<Response<wire::Json>, Status> {
-        Ok(Response::new(wire::Json::of(&self.host.epochs(&request.get_ref().query).await)))
+        let epochs = self.host.epochs(&request.get_ref().query).await.ok_or_else(not_here)?;
+        Ok(Response::new(wire::Json::of(&epochs)))
+    }
+
+    async fn try_store(
+        &self,
+        _: Request<wire::Nothing>,
+    ) -> Result<Response<wire::StoreReach>, Status> {
+        Ok(Response::new(wire::StoreReach { is_in_reach: self.host.reaches_store().await }))
     }
 
     async fn echo(

@@ -158,8 +158,12 @@ impl Host for Inbox {
         None
     }
 
-    async fn epochs(&self, _: &str) -> EpochList {
-        EpochList::default()
+    async fn epochs(&self, _: &str) -> Option<EpochList> {
+        None
+    }
+
+    async fn reaches_store(&self) -> bool {
+        unreachable!("nobody asks")
     }
 
     fn is_degraded(&self) -> bool {

@@ -92,6 +92,12 @@ impl Gateways {
     pub async fn watch_reach(&self, report: impl Fn(bool)) {
         reach::watch(self, report).await;
     }
+
+    /// Whether the store answers a request. Different numbers fall on different storage daemons.
+    pub async fn answers_probe(&self, number: u64) -> bool {
+        let reply = self.head(&format!("probe/{number}").into()).await;
+        matches!(reply, Ok(_) | Err(Error::NotFound { .. }))
+    }
 }
 
 async fn list_page(
@@ -119,8 +125,7 @@ impl Watched for Gateways {
     }
 
     async fn probe(&self, number: u64) {
-        // The answer is that there is no such object.
-        _ = self.head(&format!("probe/{number}").into()).await;
+        self.answers_probe(number).await;
     }
 }
 

@@ -49,6 +49,7 @@ pub struct Monitor {
 struct Watched {
     job: Option<JobId>,
     reads_graph: bool,
+    is_complete: bool,
     /// As they were when the job was released.
     progress: Progress,
     trace: Vec<TraceEntry>,
@@ -257,6 +258,7 @@ impl Run {
     fn complete(&mut self) {
         self.monitor.freeze();
         self.is_complete = true;
+        lock(&self.monitor.watched).is_complete = true;
         if self.missing_graph().is_none() {
             self.release();
         }
@@ -318,14 +320,15 @@ impl Monitor {
         lock(&self.watched).reads_graph
     }
 
-    /// Empty once the run has ended, or if its planner does not answer.
-    pub async fn epochs(&self) -> Vec<EpochView> {
+    /// Empty once the run is complete. `None` if it was given up, or its planner does not answer or has
+    /// yet to admit it.
+    pub async fn epochs(&self) -> Option<Vec<EpochView>> {
         let ask = || {
             let watched = lock(&self.watched);
             let Some((job, driver)) = watched.job.zip(self.driver.upgrade()) else {
-                return Some(Vec::new());
+                return watched.is_complete.then(Vec::new);
             };
-            driver.with_peer(|peer| peer.epochs(job))
+            driver.with_peer(|peer| peer.epochs(job).filter(|_| peer.progress(job).class.is_some()))
         };
         let wait = async {
             loop {
@@ -335,7 +338,7 @@ impl Monitor {
                 }
             }
         };
-        timeout(3 * TICK, wait).await.unwrap_or_default()
+        timeout(3 * TICK, wait).await.ok()
     }
 
     /// The scheduler's decisions so far, as JSON that Perfetto opens. `name_of` names a node.

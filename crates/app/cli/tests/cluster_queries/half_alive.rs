@@ -1,14 +1,17 @@
 //! Nodes that keep their leases and answer their clients, and yet cannot do their work.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
-use contrail_api::QueryState;
+use contrail_api::{EpochList, QueryState};
 use contrail_client::Error;
 use contrail_engine::Launcher;
 use contrail_launcher::testing::TestCluster;
 use tokio::{net::TcpListener, task::block_in_place};
 
-use crate::harness::{NodeTask, Site, assert_answer, echo, ended, eventually};
+use crate::harness::{GATEWAYS, NodeTask, PROGRAM, Site, assert_answer, echo, ended, eventually};
+
+/// What a coordinator logs when it lets go of its own accord.
+const CUT_OFF: &str = "this node is cut off";
 
 /// A port that takes connections and never answers, and its address.
 async fn black_hole() -> (TcpListener, String) {
@@ -18,22 +21,92 @@ async fn black_hole() -> (TcpListener, String) {
 }
 
 /// The executors of node-0 never answer, and it shares no work with node-1, which has another edition.
-/// So the query cannot end there, though node-0 never lets go.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_reader_takes_the_query_from_a_deaf_coordinator_that_holds_its_lease() {
-    let (_hole, nowhere) = black_hole().await;
+/// So a query cannot end there, though node-0 never lets go.
+async fn site_with_a_deaf_node() -> (Site, TcpListener) {
+    let (hole, nowhere) = black_hole().await;
     let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
     let [mut deaf, sound] = [0, 1].map(|index| cluster.node_settings(index).unwrap());
     (deaf.peer.advertise, deaf.limits.generation) = (nowhere, 1);
     let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
     let _nodes = [NodeTask::with_executors(deaf, silent), NodeTask::start(sound)];
-    let site = Site::around(cluster, 2).await;
+    (Site::around(cluster, 2).await, hole)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_takes_the_query_from_a_deaf_coordinator_that_holds_its_lease() {
+    let (site, _hole) = site_with_a_deaf_node().await;
     let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
     let id = site.through(0).submit(&recording, &query).await.unwrap().id;
     assert_answer(&site.through(1), &id, &expected).await;
     let status = ended(&site.client, &id).await;
     assert_eq!((status.state, &status.coordinator[..]), (QueryState::Done, "node-1"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn epochs_that_cannot_be_learned_are_unavailable_and_not_none() {
+    let (site, _hole) = site_with_a_deaf_node().await;
+    let (recording, (query, _)) = (site.record_echo(100).await, echo(100));
+    let id = site.through(0).submit(&recording, &query).await.unwrap().id;
+    let path = format!("/v1/queries/{id}/epochs");
+    let asker = site.through(1).with_retry_timeout(Duration::ZERO);
+    match asker.json::<EpochList>(|node| node.stream(&path)).await {
+        Err(error) => assert!(matches!(error, Error::Unreachable(_)), "{error}"),
+        // A machine that stands still for seconds can cost node-0 its lease.
+        Ok(list) => assert!(site.client.status(&id).await.unwrap().attempts > 1, "{list:?}"),
+    }
+}
+
+/// Nobody reads the answer, so it waits for the store. A lost lease would move the query too, so the
+/// logs are asked why it moved.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_keeps_its_query_while_no_node_has_the_store() {
+    let site = Site::start(2).await;
+    let (id, expected) = query_that_waits_for(&site, GATEWAYS).await;
+    let log_of = |name| fs::read_to_string(site.cluster.status(name).unwrap().log).unwrap();
+    let has_logged = |name, words| log_of(name).contains(words);
+    for name in ["node-0", "node-1"] {
+        let has_noticed = async || has_logged(name, r#""condition":"NoStore""#);
+        eventually("the node finds that it has lost the store", has_noticed).await;
+    }
+    // Several times what a node that is cut off takes to let go.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for name in ["node-0", "node-1"] {
+        assert!(!has_logged(name, CUT_OFF), "{}", log_of(name));
+    }
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_answer(&site.client, &id, &expected).await;
+}
+
+/// Node N knows only gateway N. Node-0 is a process, for the sake of its log.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let [mut stranded, mut sound] = [0, 1].map(|index| cluster.node_settings(index).unwrap());
+    stranded.store.endpoints.truncate(1);
+    sound.store.endpoints.truncate(1);
+    let folder = tempfile::tempdir().unwrap();
+    let [settings, log] = ["node.toml", "node.log"].map(|name| folder.path().join(name));
+    contrail_settings::write(&settings, &stranded).unwrap();
+    let mut command = tokio::process::Command::new(PROGRAM);
+    command.args(["node", "--settings"]).arg(settings).stderr(fs::File::create(&log).unwrap());
+    let _nodes = (command.kill_on_drop(true).spawn().unwrap(), NodeTask::start(sound));
+    let site = Site::around(cluster, 2).await;
+
+    let (id, expected) = query_that_waits_for(&site, &["gateway-0"]).await;
+    let has_let_go = async || fs::read_to_string(&log).unwrap().contains(CUT_OFF);
+    eventually("node-0 finds that it alone is cut off", has_let_go).await;
+    assert_answer(&site.through(1), &id, &expected).await;
+}
+
+/// Pauses the gateways, and has node-0 begin a query that needs them only to store its answer.
+/// Returns its ID and that answer.
+async fn query_that_waits_for(site: &Site, gateways: &[&str]) -> (String, String) {
+    let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
+    for client in [site.through(1), site.through(0)] {
+        ended(&client, &client.submit(&recording, &query).await.unwrap().id).await;
+    }
+    site.on(gateways, TestCluster::pause);
+    (site.through(0).submit(&recording, &query).await.unwrap().id, expected)
 }
 
 #[tokio::test(flavor = "multi_thread")]

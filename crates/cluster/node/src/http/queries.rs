@@ -120,7 +120,8 @@ async fn query_status(
     Ok(Json(service.status(parse_id(&id)?).await?))
 }
 
-/// What each epoch of a running query has come to.
+/// What each epoch of a running query has come to. If its coordinator cannot say within a few
+/// seconds, the reply is `unavailable`, and never an empty list.
 #[utoipa::path(get, path = "/v1/queries/{id}/epochs", tag = "queries",
     params(("id" = String, Path)),
     responses((status = OK, body = EpochList), (status = "default", body = ApiError)))]

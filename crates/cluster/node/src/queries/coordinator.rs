@@ -315,12 +315,13 @@ impl Coordinator {
         if attempts > ATTEMPTS_TO_FIND_HEALTH {
             return std::future::pending().await;
         }
-        let conditions = [HealthCondition::NoPeers, HealthCondition::NoStore];
+        let conditions = [HealthCondition::NoPeers, HealthCondition::AloneWithoutStore];
         self.queries
             .parts
             .health
             .persists(&conditions, CUT_OFF_TIMEOUT * (1 << attempts) / 2)
             .await;
+        tracing::warn!("this node is cut off, so another may do better");
     }
 
     /// Returns once the token that asked has been revoked, unless the query can only be done by then.

@@ -25,7 +25,7 @@ use super::on_demand::OnDemand;
 use super::query_store::{idempotency_key, link_key};
 use super::record::{Record, new_id};
 use super::sinks::Division;
-use super::status_view::epochs_of;
+use super::status_view::{epochs_of, wait_for_epochs};
 use super::submit::{busy, repeated};
 use super::unknown_query;
 use super::writing::{WriteError, write_answer};
@@ -151,7 +151,14 @@ impl LocalQueries {
     }
 
     pub(crate) async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError> {
-        Ok(epochs_of(&self.entry(id)?.attempt, |_| self.name.into()).await)
+        let attempt = &self.entry(id)?.attempt;
+        let look = || async {
+            Ok(match attempt.is_running() {
+                true => epochs_of(attempt, |_| self.name.into()).await,
+                false => Some(EpochList::default()),
+            })
+        };
+        wait_for_epochs(look).await
     }
 
     pub(crate) fn trace(&self, id: QueryId) -> Result<Bytes, ApiError> {

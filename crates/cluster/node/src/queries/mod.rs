@@ -279,15 +279,16 @@ impl Host for Queries {
         self.parts.engine.read_blob(BlobId(blob), item, offset).await
     }
 
-    async fn epochs(&self, query: &str) -> EpochList {
-        match query.parse().ok().and_then(|id| self.attempt(id)) {
-            Some(attempt) => self.epochs_here(&attempt).await,
-            None => EpochList::default(),
-        }
+    async fn epochs(&self, query: &str) -> Option<EpochList> {
+        self.epochs_here(&*self.attempt(query.parse().ok()?)?).await
+    }
+
+    async fn reaches_store(&self) -> bool {
+        self.parts.health.reaches_store().await
     }
 
     fn is_degraded(&self) -> bool {
-        self.parts.health.is_degraded()
+        self.parts.health.may_be_worse_off()
     }
 
     fn load(&self) -> NodeLoad {

@@ -1,36 +1,47 @@
-//! What the web page shows of work in progress. It is gathered only when somebody asks, and a node
-//! that is slow to answer is left out.
+//! What the web page shows of work in progress. It is gathered only when somebody asks. A node
+//! that is slow to answer has no load in the list, but a query's epochs are known or else `unavailable`.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use contrail_api::{ApiError, EpochList, EpochProgress, LoadPage, LoadedNode, NodeLoad};
 use contrail_engine::{Engine, EpochView, NodeId, QueryId};
 use contrail_peers::Member;
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::attempt::Attempt;
 use super::{INSPECTION_TIMEOUT, Queries};
+use crate::stored::unavailable;
 
 /// More than a screen has pixels across.
 const EPOCHS_LISTED_MAX: usize = 4096;
+/// Long enough for a query to find a new coordinator.
+const EPOCHS_TIMEOUT: Duration = Duration::from_secs(4);
+const EPOCHS_PAUSE: Duration = Duration::from_millis(100);
 /// How many nodes one request asks, so that no node ever talks to all the others.
 const NODES_PER_PAGE: usize = 32;
 
 impl Queries {
     pub(crate) async fn epochs_anywhere(&self, id: QueryId) -> Result<EpochList, ApiError> {
-        let Some(owner) = self.query_store.read(id).await?.owner else {
-            return Ok(EpochList::default());
-        };
+        wait_for_epochs(|| self.epochs_if_known(id)).await
+    }
+
+    async fn epochs_if_known(&self, id: QueryId) -> Result<Option<EpochList>, ApiError> {
+        let snapshot = self.query_store.read(id).await?;
+        if !snapshot.record.needs_coordinator() {
+            return Ok(Some(EpochList::default()));
+        }
+        let Some(owner) = snapshot.owner else { return Ok(None) };
         if let Some(attempt) = self.attempt(id) {
             return Ok(self.epochs_here(&attempt).await);
         }
         let call =
             timeout(INSPECTION_TIMEOUT, self.parts.dialer.epochs(&owner.peer, id.to_string()));
-        Ok(call.await.ok().and_then(Result::ok).unwrap_or_default())
+        Ok(call.await.ok().and_then(Result::ok))
     }
 
-    pub(super) async fn epochs_here(&self, attempt: &Attempt) -> EpochList {
+    pub(super) async fn epochs_here(&self, attempt: &Attempt) -> Option<EpochList> {
         epochs_of(attempt, self.node_names()).await
     }
 
@@ -42,7 +53,7 @@ impl Queries {
     }
 
     pub(crate) async fn loads(&self, after: Option<String>) -> Result<LoadPage, ApiError> {
-        let mut members = self.parts.roster.everyone().await.map_err(crate::stored::unavailable)?;
+        let mut members = self.parts.roster.everyone().await.map_err(unavailable)?;
         members.retain(|member| Some(&member.view.name) > after.as_ref());
         members.sort_by(|left, right| left.view.name.cmp(&right.view.name));
         let next =
@@ -56,9 +67,26 @@ impl Queries {
     }
 }
 
-pub(super) async fn epochs_of(attempt: &Attempt, name_of: impl Fn(NodeId) -> String) -> EpochList {
-    let Some(monitor) = attempt.monitor() else { return EpochList::default() };
-    let epochs = monitor.epochs().await;
+/// An empty list says that the query has no epochs, so it must not stand for one that nobody could give.
+pub(super) async fn wait_for_epochs<F: Future<Output = Result<Option<EpochList>, ApiError>>>(
+    look: impl Fn() -> F,
+) -> Result<EpochList, ApiError> {
+    let deadline = Instant::now() + EPOCHS_TIMEOUT;
+    while Instant::now() < deadline {
+        if let Some(epochs) = look().await? {
+            return Ok(epochs);
+        }
+        sleep(EPOCHS_PAUSE).await;
+    }
+    Err(unavailable("the query's epochs cannot be learned just now"))
+}
+
+/// `None` until the attempt's planner has told of them.
+pub(super) async fn epochs_of(
+    attempt: &Attempt,
+    name_of: impl Fn(NodeId) -> String,
+) -> Option<EpochList> {
+    let epochs = attempt.monitor()?.epochs().await?;
     let describe = |epoch: &EpochView| EpochProgress {
         first_instruction: epoch.span.start.0.into(),
         instructions: epoch.span.len().into(),
@@ -72,7 +100,7 @@ pub(super) async fn epochs_of(attempt: &Attempt, name_of: impl Fn(NodeId) -> Str
         retries: epoch.retries,
     };
     let step = epochs.len().div_ceil(EPOCHS_LISTED_MAX).max(1);
-    EpochList { epochs: epochs.iter().step_by(step).map(describe).collect() }
+    Some(EpochList { epochs: epochs.iter().step_by(step).map(describe).collect() })
 }
 
 pub(crate) fn load_of(engine: &Engine) -> NodeLoad {

@@ -181,6 +181,20 @@ fn a_link_whose_graph_is_deleted_before_it_has_ended_is_not_done() {
 }
 
 #[test]
+fn only_a_run_that_is_complete_is_said_to_have_no_epochs_left() {
+    let (recording, query) = (record(&Guest::random(1, 20_000), 3000), Query::default());
+    Runtime::new().unwrap().block_on(async {
+        let engine = Engine::local(config(2, None), recording.clone(), None).unwrap();
+        let admit = |id| engine.admit(QueryId(id), recording.id(), query.clone(), Source::Replay);
+        let given_up = admit(0).await.unwrap().monitor();
+        assert_eq!(given_up.epochs().await, None);
+        let mut run = admit(1).await.unwrap();
+        while run.next().await.unwrap().is_some() {}
+        assert_eq!(run.monitor().epochs().await, Some(Vec::new()));
+    });
+}
+
+#[test]
 fn saved_summaries_spare_a_replay_and_damaged_ones_are_made_again() {
     let (guest, cache) = (Guest::random(1, 20_000), tempfile::tempdir().unwrap());
     let (recording, query) = (record(&guest, 3000), Query::from_json(b"{}").unwrap());

@@ -1,0 +1,17 @@
+# Q210. A store that stalled for everybody moved each query three times
+
+**How it showed.** The page's test of running queries failed now and then (see also [W211](w211-no-epochs.md)). It pauses the gateways, and the nodes' logs then show the same each time:
+about six seconds later the coordinator lets go, its successor does so a second after it has begun, and the third after two. Only the fourth keeps the query. The test failed if it looked during one of those changes.
+
+**Cause.** A coordinator that had lost the store gave its query up, so that a healthy node might take it, without asking whether there was one. An idle node does not even know that the store is away.
+For the same reason a reader's node took the query from a coordinator that said that it was degraded. Each change threw away the passes and the text so far, of a link too,
+and a successor that lacked anything in its caches could not even begin. It also used up the three tries that are meant for a node which really is cut off.
+
+**Fix.** A node that coordinates and has lost the store asks three members, drawn anew each time, whether they reach it (`Health::may_others_reach`). They send a request of their own to find out.
+It gives way only if one of them does, or none can be asked.
+
+**Tests.** `half_alive.rs` `a_coordinator_keeps_its_query_while_no_node_has_the_store`, and for the other side `a_coordinator_that_alone_has_lost_the_store_gives_its_query_up`.
+
+**Cost.** A new call between nodes, `TryStore`. A node of 0.1.0 does not have it, and counts as one that cannot be asked. A node that alone has lost the store gives way later by that call and one request to the store.
+
+**What remains.** An attempt still ends when one of its requests to the store has failed, after 25 s, and the next may be on another node.
