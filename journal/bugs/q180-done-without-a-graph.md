@@ -4,13 +4,16 @@
 
 **Cause.** The successor found the finished job at the planner, and nobody looked at the store again.
 
-**Fix.** A link reads `state` before it ends. If there is none, that attempt fails as one that is worth repeating, and the next links anew (`Run::check_graph`).
+**First fix.** A link reads `state` before it ends. If there is none, that attempt fails as one that is worth repeating, and the next links anew (`Run::check_graph`).
+That left a gap: a deletion and a request to link could both fall between that read and the write to etcd which ends the link.
 
-**Test.** `engine/engine/tests/exactness/main.rs` `a_link_whose_graph_is_deleted_before_it_has_ended_is_not_done`.
+**Second fix.** Joining a link and ending it are now decided in one place. A request that joins writes the link's key again, and the write that ends the link as done holds only if the key
+is no newer than the link's last look at the graph. If it is newer, the coordinator looks again, and then ends the link or leaves it to a new attempt (`Coordinator::finish_link`).
+A request that comes after the end finds the link ended, and is told of the graph or that it may ask again. Only a request that has found no graph joins, so joins cannot keep a link from ending.
+On one machine the link's lock and a flag do the same (`Entry::try_end`).
 
-**Cost.** One more read of the store for each link.
+**Tests.** `engine/engine/tests/exactness/main.rs` `a_link_whose_graph_is_deleted_before_it_has_ended_is_not_done`; `late_link_tests.rs` `a_request_that_joins_a_link_in_its_last_moment_gets_a_graph`, on one machine;
+and `query_store_tests.rs` `of_joining_a_link_and_ending_it_as_done_only_the_first_counts`, against etcd. `links.rs` `a_link_that_was_joined_ends_as_done` runs the coordinator's part.
 
-**Still open.** A deletion and a request to link that both fall between that read and the write to etcd which ends the link are still told `done`,
-if the link ends over a quarter of a second after the request. Sooner than that, the request itself fails and can be repeated.
-`contrail link` is not misled by that: it asks again after each link, until it is told of a graph.
-`late_link_tests.rs` `a_request_that_joins_a_link_in_its_last_moment_gets_a_graph` is expected to fail. It holds up that read's reply on one machine, which has the same gap.
+**Cost.** One more read of the store for each link, and one write to etcd for each request that joins one. A link that was joined takes two more requests to etcd and one to the store.
+The gap stays open while nodes of 0.1.0 take part.

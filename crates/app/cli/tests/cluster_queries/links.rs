@@ -54,6 +54,18 @@ async fn a_link_takes_its_users_share_until_it_is_cancelled_or_its_recording_goe
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_link_that_was_joined_ends_as_done() {
+    let site = Site::start(2).await;
+    let id = site.generate(Guest::Routing, INSTRUCTIONS, 2).await.recording.id();
+    let link = site.through(0).link(id, Policy::Data).await.unwrap().link.unwrap();
+    let joiner = site.through(1);
+    let is_linked =
+        async || joiner.link(id, Policy::Data).await.unwrap().state == GraphState::Linked;
+    eventually("the graph is there", is_linked).await;
+    assert_eq!(ended(&joiner, &link).await.state, QueryState::Done);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_link_outlives_its_coordinator_though_nobody_waits_for_it() {
     let site = Site::start(3).await;
     let Generated { recording, incidents } = site.generate(Guest::Routing, INSTRUCTIONS, 2).await;

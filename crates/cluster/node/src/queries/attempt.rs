@@ -1,6 +1,6 @@
 //! One coordinator's attempt at a query, as its readers see it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use contrail_answers::{Answer, INLINE_BYTES_MAX, PartMemory, Reader};
@@ -24,8 +24,8 @@ const DIGEST_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) struct Attempt {
     answer: Answer,
     phase: watch::Sender<Phase>,
-    /// Set once the engine has taken the query.
-    monitor: OnceLock<Monitor>,
+    /// Of its latest run. `None` until the engine has taken the query.
+    monitor: Mutex<Option<Monitor>>,
     started_at: Instant,
     digest_wanted: Notify,
 }
@@ -59,16 +59,16 @@ pub(super) struct Feed {
 impl Attempt {
     pub(super) fn new(answer: Answer) -> Attempt {
         let phase = watch::Sender::new(Phase::Running);
-        let (monitor, digest_wanted) = (OnceLock::new(), Notify::new());
+        let (monitor, digest_wanted) = (Mutex::default(), Notify::new());
         Attempt { answer, phase, monitor, started_at: Instant::now(), digest_wanted }
     }
 
     pub(super) fn attach(&self, monitor: Monitor) {
-        self.monitor.set(monitor).expect("an attempt has one run");
+        *self.monitor.lock().unwrap() = Some(monitor);
     }
 
-    pub(super) fn monitor(&self) -> Option<&Monitor> {
-        self.monitor.get()
+    pub(super) fn monitor(&self) -> Option<Monitor> {
+        self.monitor.lock().unwrap().clone()
     }
 
     /// An abandoned attempt stays so.
@@ -130,9 +130,10 @@ impl Attempt {
     }
 
     pub(super) fn progress(&self) -> Progress {
-        let engine = self.monitor().map(Monitor::progress).unwrap_or_default();
+        let monitor = self.monitor();
+        let engine = monitor.as_ref().map(Monitor::progress).unwrap_or_default();
         let progress = describe_progress(&engine, self.age());
-        let is_linked = self.monitor().is_some_and(Monitor::reads_graph);
+        let is_linked = monitor.as_ref().is_some_and(Monitor::reads_graph);
         let warmth = if is_linked { Warmth::Linked } else { progress.warmth };
         Progress { answer_bytes: self.answer.bytes().into(), warmth, ..progress }
     }

@@ -180,8 +180,11 @@ impl Coordinator {
             () = leave.cancelled() => Stop::LetGo,
         };
         match stop {
-            Stop::Answered { summary, stored } => _ = self.finish(Ok(summary), Some(&stored)).await,
-            Stop::OnDemand(summary) => _ = self.finish(Ok(summary), None).await,
+            Stop::Answered { summary, stored } if self.claim.record.is_link() => {
+                self.finish_link(summary, &stored).await;
+            }
+            Stop::Answered { summary, stored } => self.finish(Ok(summary), Some(&stored)).await,
+            Stop::OnDemand(summary) => self.finish(Ok(summary), None).await,
             // The store refused a part just before the answer was promised.
             Stop::Failed(error)
                 if error.code == ErrorCode::StoreFull && self.record().is_owed() =>
@@ -363,6 +366,10 @@ impl Coordinator {
         if self.claim.record.repairing {
             return self.attempt.enter(Phase::DigestCommitted(summary));
         }
+        // Until its very end, a link may have to begin again.
+        if self.claim.record.is_link() {
+            return;
+        }
         let needs_room = summary.bytes.0 > INLINE_BYTES_MAX as u64 && !self.record().is_owed();
         if needs_room && !catalog.has_room_for_answers().await {
             return;
@@ -374,18 +381,52 @@ impl Coordinator {
         }
     }
 
-    /// False if the claim was over.
     async fn finish(
         &self,
         outcome: Result<AnswerSummary, ApiError>,
         stored: Option<&StoredAnswer>,
+    ) {
+        if !self.try_finish(outcome, stored, self.claim.revision).await {
+            self.lose_claim();
+        }
+    }
+
+    /// Whoever joins a link has found no graph. So it is done only if it has seen its graph since.
+    async fn finish_link(&self, summary: AnswerSummary, stored: &StoredAnswer) {
+        let Queries { query_store, parts: Dependencies { engine, .. }, .. } = &*self.queries;
+        let Record { recording, query, .. } = &self.claim.record;
+        // The attempt has seen the graph, and began at this revision.
+        let mut joins_served = self.claim.revision;
+        while !self.try_finish(Ok(summary.clone()), Some(stored), joins_served).await {
+            match query_store.last_join(&self.claim).await {
+                Ok(last_join) if last_join > joins_served => joins_served = last_join,
+                _ => return self.lose_claim(),
+            }
+            if !matches!(engine.graph(*recording, query.policy).await, Ok(Some(_))) {
+                return self.let_go().await;
+            }
+        }
+    }
+
+    fn lose_claim(&self) {
+        tracing::info!("lost the claim at the very end");
+        self.attempt.abandon();
+    }
+
+    /// False as for [`QueryStore::finish`](super::query_store::QueryStore::finish), or if etcd stays silent.
+    async fn try_finish(
+        &self,
+        outcome: Result<AnswerSummary, ApiError>,
+        stored: Option<&StoredAnswer>,
+        joins_served: i64,
     ) -> bool {
         let Queries { query_store, metrics, door, .. } = &*self.queries;
         let progress = self.attempt.progress();
         let mut record = self.record().ended(outcome.clone(), Some(progress.clone()));
         record.committed_digest.take_if(|_| stored.is_some());
         let is_saved = loop {
-            match door.let_write(query_store.finish(&self.claim, &record, stored)).await {
+            let write = query_store.finish(&self.claim, &record, stored, joins_served);
+            match door.let_write(write).await {
                 Ok(is_saved) => break is_saved,
                 Err(error) if self.claim.lease.confirmed_within(DOUBT_AFTER * 4) => {
                     tracing::warn!(%error, "cannot save the query's end yet");
@@ -395,8 +436,6 @@ impl Coordinator {
             }
         };
         if !is_saved {
-            tracing::info!("lost the claim at the very end");
-            self.attempt.abandon();
             return false;
         }
         let milliseconds = unix_milliseconds().saturating_sub(record.submitted_unix_milliseconds);

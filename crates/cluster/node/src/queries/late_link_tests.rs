@@ -10,7 +10,7 @@ use contrail_engine::{Config, Engine, Launcher, Trust};
 use contrail_machine::{Channel, Time};
 use contrail_query::Policy;
 use contrail_recording::{Message, Options, record_in_memory};
-use contrail_testkit::{echo_elf, open_bug};
+use contrail_testkit::echo_elf;
 use futures::stream::BoxStream;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -36,28 +36,26 @@ struct SlowReply {
 
 #[test]
 fn a_request_that_joins_a_link_in_its_last_moment_gets_a_graph() {
-    open_bug("Q180", "done without a graph", || {
-        let message = Message { time: Time(0), channel: Channel(1), bytes: vec![0; 8] };
-        let recording = record_in_memory(&echo_elf(8), [message], &Options::default()).unwrap();
-        let (id, policy, store) = (recording.id(), Policy::Data, Arc::new(SlowReply::default()));
-        // The store tells the engine's reads from the coordinator's by their runtimes.
-        let engine_runtime = Runtime::new().unwrap();
-        let start = async { Engine::local(config(), recording, Some(store.clone())).unwrap() };
-        let engine = engine_runtime.block_on(start);
-        Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let queries = Arc::new(LocalQueries::new(engine.clone(), "ann", u64::MAX).unwrap());
-            queries.link(id, policy).await.unwrap().unwrap();
-            store.held.notified().await;
-            engine.unlink(id, policy).await.unwrap();
-            let link = queries.link(id, policy).await.unwrap().unwrap().id.parse().unwrap();
-            store.released.notify_one();
+    let message = Message { time: Time(0), channel: Channel(1), bytes: vec![0; 8] };
+    let recording = record_in_memory(&echo_elf(8), [message], &Options::default()).unwrap();
+    let (id, policy, store) = (recording.id(), Policy::Data, Arc::new(SlowReply::default()));
+    // The store tells the engine's reads from the coordinator's by their runtimes.
+    let engine_runtime = Runtime::new().unwrap();
+    let start = async { Engine::local(config(), recording, Some(store.clone())).unwrap() };
+    let engine = engine_runtime.block_on(start);
+    Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let queries = Arc::new(LocalQueries::new(engine.clone(), "ann", u64::MAX).unwrap());
+        queries.link(id, policy).await.unwrap().unwrap();
+        store.held.notified().await;
+        engine.unlink(id, policy).await.unwrap();
+        let link = queries.link(id, policy).await.unwrap().unwrap().id.parse().unwrap();
+        store.released.notify_one();
 
-            while queries.status(link).unwrap().state == QueryState::Running {
-                tokio::time::sleep(POLL_PAUSE).await;
-            }
-            assert_eq!(queries.status(link).unwrap().state, QueryState::Done);
-            assert!(engine.graph(id, policy).await.unwrap().is_some(), "done without a graph");
-        });
+        while queries.status(link).unwrap().state == QueryState::Running {
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+        assert_eq!(queries.status(link).unwrap().state, QueryState::Done);
+        assert!(engine.graph(id, policy).await.unwrap().is_some(), "done without a graph");
     });
 }
 

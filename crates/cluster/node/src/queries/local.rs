@@ -2,6 +2,7 @@
 //! a temporary folder, for as long as the process lives.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -55,6 +56,8 @@ struct Entry {
     record: Mutex<Record>,
     attempt: Arc<Attempt>,
     cancellation: CancellationToken,
+    /// Somebody has joined the link since it last began to look for its graph. Changed only under `record`'s lock.
+    is_joined: AtomicBool,
 }
 
 struct LocalResults {
@@ -113,8 +116,8 @@ impl LocalQueries {
         (record.coordinator, record.attempts) = (self.name.into(), 1);
         let _admission = self.admission.lock().await;
         let records = self.records();
-        if let Some((earlier, saved)) = holder_of(&record.idempotency_key, &records) {
-            return repeated(*earlier, saved.clone(), &record);
+        if let Some((earlier, _)) = holder_of(&record.idempotency_key, &records) {
+            return repeated(*earlier, self.entry(*earlier)?.join(), &record);
         }
         self.forget_old(&records).await?;
 
@@ -126,10 +129,11 @@ impl LocalQueries {
         let writer = Writer::new(PartStore::new(self.store.clone(), id), SpareParts::new(0));
         let attempt = Arc::new(Attempt::new(writer.answer()));
         attempt.attach(run.monitor());
-        let cancellation = CancellationToken::new();
-        let entry = Arc::new(Entry { record: record.clone().into(), attempt, cancellation });
+        let (cancellation, is_joined) = Default::default();
+        let entry =
+            Arc::new(Entry { record: record.clone().into(), attempt, cancellation, is_joined });
         self.entries.lock().unwrap().insert(id, entry.clone());
-        tokio::spawn(entry.answer(self.clone(), run, writer));
+        tokio::spawn(entry.answer(self.clone(), id, run, writer));
         Ok(record.status(id))
     }
 
@@ -170,7 +174,7 @@ impl LocalQueries {
     pub(crate) fn cancel(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
         let entry = self.entry(id)?;
         let reason = format!("the {} was cancelled", entry.record.lock().unwrap().kind.name());
-        entry.end(Err(ApiError::new(ErrorCode::Cancelled, reason)));
+        entry.try_end(Err(ApiError::new(ErrorCode::Cancelled, reason)));
         entry.cancellation.cancel();
         self.status(id)
     }
@@ -233,7 +237,13 @@ impl LocalQueries {
 }
 
 impl Entry {
-    async fn answer(self: Arc<Self>, queries: Arc<LocalQueries>, run: Run, mut writer: Writer) {
+    async fn answer(
+        self: Arc<Self>,
+        queries: Arc<LocalQueries>,
+        id: QueryId,
+        run: Run,
+        mut writer: Writer,
+    ) {
         let (record, bytes_max) = (self.record.lock().unwrap().clone(), queries.answer_bytes_max);
         let unwritable = |error| ApiError::new(ErrorCode::StoreFailed, error);
         let produce = async {
@@ -246,21 +256,48 @@ impl Entry {
                 Err(WriteError::Store(error)) => Err(unwritable(error)),
             }
         };
-        if let Some(outcome) = self.cancellation.run_until_cancelled(produce).await {
-            self.end(outcome);
-        }
+        let produce_and_end = async {
+            let mut outcome = produce.await;
+            while !self.try_end(outcome.clone()) {
+                outcome = self.link_again(&queries.engine, id).await.map_err(explain).and(outcome);
+            }
+        };
+        self.cancellation.run_until_cancelled(produce_and_end).await;
         if self.record.lock().unwrap().needs_no_parts() {
             _ = writer.discard().await;
         }
     }
 
-    /// Only the first ending counts.
-    fn end(&self, outcome: Result<AnswerSummary, ApiError>) {
+    /// For a request that has the entry's key. Whoever joins a link has found no graph.
+    fn join(&self) -> Record {
+        let record = self.record.lock().unwrap();
+        self.is_joined.store(record.is_link(), Ordering::Relaxed);
+        record.clone()
+    }
+
+    /// Only the first ending counts. False if it is a link that must look for its graph again first.
+    fn try_end(&self, outcome: Result<AnswerSummary, ApiError>) -> bool {
         let mut record = self.record.lock().unwrap();
-        if record.ending.is_none() {
-            *record = record.clone().ended(outcome.clone(), Some(self.attempt.progress()));
-            self.attempt.end(outcome);
+        if record.ending.is_some() {
+            return true;
         }
+        if outcome.is_ok() && self.is_joined.swap(false, Ordering::Relaxed) {
+            return false;
+        }
+        *record = record.clone().ended(outcome.clone(), Some(self.attempt.progress()));
+        self.attempt.end(outcome);
+        true
+    }
+
+    /// Does nothing if the graph is there.
+    async fn link_again(&self, engine: &Engine, id: QueryId) -> Result<(), Failure> {
+        let record = self.record.lock().unwrap().clone();
+        if engine.graph(record.recording, record.query.policy).await?.is_some() {
+            return Ok(());
+        }
+        let mut run = record.resume(engine, id).await?;
+        self.attempt.attach(run.monitor());
+        run.next().await.map(drop)
     }
 }
 

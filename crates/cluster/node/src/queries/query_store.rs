@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `queries/ID` | until the query expires | its [`Record`] |
 //! | `keys/HASH` | likewise | the ID that a user's idempotency key made |
-//! | `links/RECORDING/POLICY` | while that is being linked | the link's ID, so there is one at a time; void once that has ended |
+//! | `links/RECORDING/POLICY` | while that is being linked | the link's ID, so there is one at a time; void once that has ended; its revision is that of the last join |
 //! | `running/USER/ID` | while it needs a coordinator | its [`Share`] |
 //! | `running/USER/read-LEASE` | while a range of an on-demand answer is read, under that lease | likewise |
 //! | `owners/ID` | while it has one, under a lease | the [`Owner`] |
@@ -25,7 +25,7 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use contrail_api::{ApiError, ErrorCode};
+use contrail_api::{ApiError, ErrorCode, QueryState};
 use contrail_engine::QueryId;
 use contrail_etcd::{
     Compare, CompareOp, Etcd, GetOptions, KeyValue, Lease, LeaseId, SortOrder, SortTarget, Txn,
@@ -171,6 +171,19 @@ impl QueryStore {
         let record = self.etcd.get(&key(QUERIES, id)).await.map_err(unavailable)?;
         let record: Option<Record> = record.as_ref().map(decode).transpose()?;
         Ok(record.is_some_and(|record| record.ending.is_none()).then_some(id))
+    }
+
+    /// Makes a running link look at its graph once more before it ends as done.
+    pub(super) async fn join_link(&self, id: QueryId, link: &Record) -> Result<(), ApiError> {
+        let key = link.idempotency_key.as_str();
+        let put = TxnOp::put(key, encode(&id.to_string()), None);
+        self.txn(Txn::new().when([holds_key(id, link)]).and_then([put])).await.map(drop)
+    }
+
+    /// The revision at which the link was last joined, or else begun.
+    pub(super) async fn last_join(&self, claim: &Claim) -> Result<i64, ApiError> {
+        let entry = self.etcd.get(&claim.record.idempotency_key).await.map_err(unavailable)?;
+        Ok(entry.as_ref().map_or(0, KeyValue::mod_revision))
     }
 
     pub(super) async fn recording_exists(&self, recording: RecordingId) -> Result<bool, ApiError> {
@@ -390,19 +403,27 @@ impl QueryStore {
     }
 
     /// Ends the query as `record` says. False if the claim was over, perhaps because an earlier
-    /// copy of this write got through.
+    /// copy of this write got through. Also false if it would end a link as done that was joined after
+    /// the revision `joins_served`, since whoever joined may have found that its graph is gone.
     pub(super) async fn finish(
         &self,
         claim: &Claim,
         record: &Record,
         stored: Option<&StoredAnswer>,
+        joins_served: i64,
     ) -> Result<bool, ApiError> {
+        let mut conditions = vec![fence(claim)];
+        if record.is_link() && record.state() == QueryState::Done {
+            let key = record.idempotency_key.as_str();
+            conditions.push(Compare::mod_revision(key, CompareOp::Less, joins_served + 1));
+        }
         let mut changes = end(claim.id, record);
         if let Some(StoredAnswer { index, packed_bytes }) = stored {
             changes.push(TxnOp::put(key(ANSWERS, claim.id), index.as_slice(), None));
             changes.extend((*packed_bytes > 0).then(|| put_answer_size(claim, *packed_bytes)));
         }
-        Ok(self.count_failure(record, self.fenced(claim, changes).await?))
+        let txn = Txn::new().when(conditions).and_then(changes);
+        Ok(self.count_failure(record, self.txn(txn).await?.succeeded()))
     }
 
     /// Ends the query over its owner's head, if nothing has changed since `snapshot` was read.
@@ -635,9 +656,12 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
 
 /// Deletes the record's idempotency key, unless a later link has taken it.
 fn free_key(id: QueryId, record: &Record) -> TxnOp {
-    let key = record.idempotency_key.as_str();
-    let is_its_own = Compare::value(key, CompareOp::Equal, encode(&id.to_string()));
-    TxnOp::txn(Txn::new().when([is_its_own]).and_then([TxnOp::delete(key, None)]))
+    let delete = TxnOp::delete(record.idempotency_key.as_str(), None);
+    TxnOp::txn(Txn::new().when([holds_key(id, record)]).and_then([delete]))
+}
+
+fn holds_key(id: QueryId, record: &Record) -> Compare {
+    Compare::value(record.idempotency_key.as_str(), CompareOp::Equal, encode(&id.to_string()))
 }
 
 fn key(prefix: &str, name: impl std::fmt::Display) -> String {

@@ -77,11 +77,15 @@ impl Bench {
     }
 
     async fn finish(&self, claim: &Claim) -> bool {
+        self.finish_having_served(claim, claim.revision).await
+    }
+
+    async fn finish_having_served(&self, claim: &Claim, joins_served: i64) -> bool {
         let summary =
             AnswerSummary { rows: 0.into(), bytes: 0.into(), sha256: None, on_demand: false };
         let record = claim.record.clone().ended(Ok(summary), None);
         let stored = StoredAnswer { index: b"index".into(), packed_bytes: 1 };
-        self.query_store.finish(claim, &record, Some(&stored)).await.unwrap()
+        self.query_store.finish(claim, &record, Some(&stored), joins_served).await.unwrap()
     }
 
     async fn state(&self, claim: &Claim) -> QueryState {
@@ -119,6 +123,28 @@ async fn one_successor_wins_and_the_old_owner_is_fenced_though_its_lease_lives()
     bench.etcd.revoke(new.lease.id()).await.unwrap();
     assert_eq!(query_store.orphans().await.unwrap(), [new.id]);
     assert!(!bench.finish(&new).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_joining_a_link_and_ending_it_as_done_only_the_first_counts() {
+    let bench = Bench::start().await;
+    let (query_store, record) =
+        (&bench.query_store, Record::link("ann".into(), RECORDING, Policy::Data));
+    let link = bench.save(record.clone()).await.unwrap();
+    let mut joins_served = link.revision;
+    for _ in 0..2 {
+        query_store.join_link(link.id, &record).await.unwrap();
+        assert!(!bench.finish_having_served(&link, joins_served).await);
+        assert_eq!(bench.state(&link).await, QueryState::Running);
+        joins_served = query_store.last_join(&link).await.unwrap();
+    }
+    assert!(bench.finish_having_served(&link, joins_served).await);
+
+    // A join that comes too late neither revives the link nor takes the key from the next.
+    query_store.join_link(link.id, &record).await.unwrap();
+    let next = bench.save(record.clone()).await.unwrap();
+    query_store.join_link(link.id, &record).await.unwrap();
+    assert!(bench.finish(&next).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

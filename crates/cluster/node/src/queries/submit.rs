@@ -200,6 +200,10 @@ impl Queries {
     }
 
     async fn repeat(&self, earlier: QueryId, record: &Record) -> Result<QueryStatus, ApiError> {
+        // Nobody is told of a link that nobody has asked for.
+        if record.is_link() && !record.share.is_unasked() {
+            self.query_store.join_link(earlier, record).await?;
+        }
         repeated(earlier, self.query_store.read(earlier).await?.record, record)
     }
 }

@@ -20,7 +20,7 @@ const NO_EVENTS: &str = r#"{"traceEvents":[]}"#;
 impl Queries {
     pub(crate) async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError> {
         self.query_store.read(id).await?;
-        if let Some(monitor) = self.attempt(id).and_then(|attempt| attempt.monitor().cloned()) {
+        if let Some(monitor) = self.attempt(id).and_then(|attempt| attempt.monitor()) {
             return Ok(monitor.trace(&self.node_names()).into());
         }
         for pause in READ_PAUSES {
@@ -41,7 +41,7 @@ impl Queries {
     }
 
     pub(super) async fn save_trace(&self, id: QueryId, record: &Record, attempt: &Attempt) {
-        let Some(monitor) = attempt.monitor().cloned() else { return };
+        let Some(monitor) = attempt.monitor() else { return };
         let names = self.node_names();
         if let Ok(trace) = tokio::task::spawn_blocking(move || monitor.trace(&names)).await {
             let has_room = |bytes| self.charge_trace(id, record, bytes);
