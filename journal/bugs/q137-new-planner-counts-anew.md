@@ -1,12 +1,20 @@
-# Q137. A new planner gives a guilty epoch to two more workers
+# Q137. Work that stops whole nodes reaches more than two
 
-**How it showed.** In the simulation, an epoch that stops its worker stopped more than two before it went to its coordinator.
+**How it showed.** In the simulation, an epoch that stops its worker stopped more than two before it went to its coordinator. And a query whose every task does so stopped all of its workers.
 
-**Cause.** The planner keeps the count of lost workers ([Q20](q20-other-stalls.md)). If the epoch stops the planner's own node, the count goes with it.
+**Cause of the first.** The planner keeps the count of lost workers ([Q20](q20-other-stalls.md)). If the epoch stopped the planner's own node, the count went with it.
 
-**Still open.** No answer is wrong, and the stopped nodes start again. The coordinator could keep the suspect places and give them to each new planner, which was not tried.
+**Fix.** Each status lists the *casualties*: the lost workers with what they had left undone, and the planner's own node with its tasks. It is sent before such a task starts. The client keeps the last list and hands it to
+the next planner, which forgets those that answer (`planner/quarantine.rs`). A link's suspect work goes to a node that waits for the link, and no longer to one planner after another. No job fails for a lost worker, as before.
 
-**Test.** `losses.rs` `it_does_so_even_if_it_stops_its_planner` is expected to fail. The test before it allows two workers for each planner.
+**Tests.** `losses.rs` `it_does_so_even_if_it_stops_its_planner` and `so_does_an_epoch_of_a_link`.
 
-**A query whose every task stops its worker** breaks the same promise. Its first tasks go to all workers before any is lost, so no count can help. Beginning every query on two nodes would
-slow all honest ones, and was not tried. `a_query_whose_every_task_stops_its_worker_stops_no_more_than_two` is expected to fail.
+**Cost.** A field in statuses and in requests, and one more status for each task on the planner's node. Inherited losses count as different machines, so one machine that dies twice around a change of planner can send an epoch to its coordinator.
+
+**What cannot be had.** No answer is wrong, and the stopped nodes start again. `a_query_whose_every_task_stops_its_worker_stops_no_more_than_two` is expected to fail.
+
+- Nothing shows that a task is harmless but running it. A guest may be harmless in whichever epochs are tried first, and stop a node in each of the others. So a query that ever has untried tasks on three nodes can stop three,
+  and only one that never leaves two nodes cannot.
+- A trial would help only against a guest that is guilty everywhere. It was tried, by beginning every query on two nodes until one has finished a task. A cold query then took 9.9 s in place of 6.5 s
+  on 32 simulated cores, and 17.7 s in place of 10.2 s on 800. Only a query that has lost two coordinators begins that way.
+- A sound task whose two workers were killed for good looks just like a guilty one, and its query must end. So there has to be a third node. It is the coordinator, whose losses are counted and end a guilty query.

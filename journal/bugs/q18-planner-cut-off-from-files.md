@@ -8,15 +8,28 @@
 
 **Tests.** `losses.rs` `a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans` and `storms_that_once_stood_still_end`.
 
-**Cost.** The seed is still slow: its summaries fit seven nodes badly, and it ends at about 750 s of its 900. A query whose coordinator can fetch no file still ends on that node alone.
+**Cost.** A query whose coordinator can fetch no file still ends on that node alone.
 
-**Still open.** 8 of 4,800 seeds still missed the 900 s. Five of them, such as 91000161, have one node, several wide queries, and room for 40 of some 3,000 instructions.
-Nothing stands still in them. One query has the room at a time ([Q20](q20-other-stalls.md)), but each of its passes is at least 75 replays, which each take 0.8 s to restore and seal, and about as long in short tasks.
-So on one core six such passes fill the deadline. `room.rs` `nor_on_a_lone_core_with_next_to_no_room` is expected to fail.
-On several nodes, as in 94001455, the second pass crawls through the many short epochs that the first has left.
-Longer epochs on fewer cores were tried: of three such seeds one then ended, at 868 s, so that was not kept. A forward replay that goes on as room is freed would spare the restores, and was not tried.
-In 94000332 an earlier job that has sunk has the core, while a later one keeps its place on the disk. Letting a place count only against later jobs ended that seed at 864 s,
-but then 31001303 and 9500123 missed the deadline, so that was not kept either.
+## Storms that wasted their replays
 
-The turns on the disks have not made cramped storms slower on the whole: over 638 seeds, the time from the calm to the last answer was within 2% of what it was before them (three more seeds took too long to run, two after and one before). 91000161 and 94000332 missed the deadline before too, and 94001455 did not.
+After that, 8 of 4,800 seeds still missed the 900 s. Nothing stood still in them. They had room for 40 of some 3,000 instructions, so each pass replays the run in 75 epochs or more, each of which takes up to 0.8 s to restore and seal.
+Counting each query's replays over time showed where the rest went.
+
+| waste | fix | seed, before and after |
+|---|---|---|
+| A query that was one epoch behind another had the whole run replayed again. | The first lets it catch up (`planner/convoy.rs`). | 91000161: 1,159 s, 737 s |
+| Evicted pieces of a *fixed* epoch were never joined, so replays shrank to 4 instructions. Others were joined only if both fitted whole. | They are joined until they fill a share. | 94000332: over 2,700 s, 683 s |
+| A planner that had the core but not the room made tiny epochs. Or it saw the room empty between two of another's replays, and made the same summary again and again, each time to lose it. | It waits for whoever is ahead on the disk, of whatever class. If it may not wait, its epochs fit what will be left. | the same |
+| Each replay of the run ended at new cuts, which erased finished stages and left epochs of one or two instructions. | A replay ends at an old cut if one is near. | 31001303: 746 s, 275 s |
+| The room was divided among all of a node's cores, though a query could use fewer. | It is divided among those. | 9500123: 860 s, 523 s |
+
+The times are with all five fixes. The tier by which a job has the disk now comes from its planner, so that all workers agree on who waits for whom.
+A planner also claims all that it has yet to seal at every worker, since a replay that was moved could evict a later query's summaries.
+
+**Tests.** In `room.rs`: `nor_on_a_lone_core_with_next_to_no_room`, `nor_if_the_first_in_line_for_the_core_is_not_the_first_for_the_disk`, `queries_that_are_a_few_epochs_apart_share_their_replays`
+and `the_evicted_pieces_of_a_fixed_epoch_are_replayed_together`.
+
+**Cost.** Only where summaries do not fit. A query may wait for one of its own class that came up to a minute later, and cores idle for longer while a planner stands in line. Orders and reports have new fields.
+
+**Attempts that failed.** Longer epochs on fewer cores ended one of three such seeds. Letting a place on the disk count only against later jobs ended 94000332, but 31001303 and 9500123 then missed the deadline.
 One seed says little of a change, since its faults are drawn as the run goes.

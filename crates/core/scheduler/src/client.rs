@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Class, Effect, EpochView, Event, Failure, Job, JobId, Member, NodeId, Preference,
     Progress, Series, TaskError, TraceEntry,
-    message::{Body, JobState, Request, Scope, Status},
+    message::{Body, Casualty, JobState, Request, Scope, Status},
     peer::Context,
     tuning::{
         PLANNERS_TRIED_MAX, STANDBY_WORKERS, SUSPECT_AFTER, SUSPICION_LASTS, TRACE_ENTRIES_MAX,
@@ -51,6 +51,8 @@ pub(crate) struct Client {
     connection: Connection,
     /// The planners that fell silent, or whose parts could not be reached.
     abandoned: Vec<NodeId>,
+    /// As the last planner to know the job has told them. They are kept for the next.
+    casualties: Vec<Casualty>,
     bytes_taken: u64,
     /// The length of the answer, or why there is none.
     end: Option<Result<u64, Failure>>,
@@ -100,6 +102,7 @@ impl Client {
             job,
             admission,
             abandoned: Vec::new(),
+            casualties: Vec::new(),
             bytes_taken,
             end: None,
             progress: Progress::default(),
@@ -157,6 +160,11 @@ impl Client {
             admission: self.admission,
             bytes_taken: self.bytes_taken,
             abandoned: self.abandoned.clone(),
+            casualties: if self.connection.knows_job {
+                Vec::new()
+            } else {
+                self.casualties.clone()
+            },
             trace_taken: self.connection.trace_taken,
             fetch_error: self.connection.fetch_error.clone(),
             wants_epochs: context.now < self.epochs_wanted_until,
@@ -199,6 +207,7 @@ impl Client {
             }
             JobState::Failed(failure) => self.end = Some(Err(failure)),
         }
+        self.casualties = status.casualties;
         let Progress { cpu, epochs_moved, .. } = status.progress;
         self.progress = Progress {
             cpu: cpu.saturating_add(self.earlier.cpu),

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, BlobId, Class, Failure, Job, JobId, Member, Method, NodeId, Output, Part, Position,
-    Series, Stored, Task, TaskError, TaskId, TraceEntry,
+    Series, Stored, Task, TaskError, TaskId, TraceEntry, planner::Subject,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub(crate) struct Request {
     pub(crate) bytes_taken: u64,
     /// The planners that the client has given up on.
     pub(crate) abandoned: Vec<NodeId>,
+    /// The last [`Status::casualties`] of those. Left out with the job.
+    pub(crate) casualties: Vec<Casualty>,
     pub(crate) trace_taken: usize,
     /// A part that the client could not fetch.
     pub(crate) fetch_error: Option<TaskError>,
@@ -75,6 +77,15 @@ pub(crate) struct Status {
     pub(crate) epochs: Option<Vec<EpochView>>,
     /// The index of the first entry, and the entries.
     pub(crate) trace: (usize, Vec<TraceEntry>),
+    /// What a successor must know if this is the planner's last word. So its own node is among them.
+    pub(crate) casualties: Vec<Casualty>,
+}
+
+/// A worker that its tasks may have stopped, and those of them that nobody has finished since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Casualty {
+    pub(crate) worker: NodeId,
+    pub(crate) undone: Vec<Subject>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,7 +111,7 @@ pub(crate) struct Orders {
     pub(crate) deletions: Vec<BlobId>,
     /// The version of the worker's list of summaries that the planner has.
     pub(crate) inventory_seen: u64,
-    /// What the planner expects to seal there yet. `None` if later planners should not wait for its room.
+    /// What the planner has yet to seal, on all workers. `None` if later planners should not wait for its room.
     pub(crate) coming_bytes: Option<u64>,
 }
 
@@ -113,6 +124,8 @@ pub(crate) struct JobOrder {
     pub(crate) class: Class,
     /// The class and the level in which its tasks are served. A lower level goes first.
     pub(crate) tier: (Class, u32),
+    /// Those by which it has room for summaries.
+    pub(crate) tier_on_disk: (Class, u32),
     /// Its place in the queue of its class, which is the same at every worker.
     pub(crate) ticket: u64,
     /// Whether it waits for any replay.
@@ -177,8 +190,10 @@ pub(crate) struct Room {
     pub(crate) bytes: u64,
     /// One core's share of the room for all series.
     pub(crate) bytes_per_core: u64,
-    /// If earlier planners are ahead, what will be left once they have sealed what they need.
-    pub(crate) bytes_in_line: Option<u64>,
+    /// What will be left once the planners that are ahead have sealed what they need.
+    pub(crate) bytes_unclaimed: u64,
+    /// Whether the planner should wait for some of those, if that is too little.
+    pub(crate) is_in_line: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

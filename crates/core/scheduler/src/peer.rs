@@ -383,9 +383,9 @@ impl Peer {
         }
         let planner = self.planners.get_mut(&scope);
         if !planner.is_some_and(|one| one.heed(from, sequence, request, context)) {
-            let (parts, progress, trace) = Default::default();
+            let (parts, progress, epochs, trace, casualties) = Default::default();
             let (heeded, state) = (sequence, JobState::Unknown);
-            let status = Status { id, heeded, state, parts, progress, epochs: None, trace };
+            let status = Status { id, heeded, state, parts, progress, epochs, trace, casualties };
             context.send(from, Body::Status(status));
         }
     }

@@ -43,6 +43,8 @@ pub(crate) const MACHINES_LOST_FOR_PROBATION: usize = 3;
 pub(crate) const FIRST_TRIAL_PAUSE: u64 = 100;
 /// How many lost workers a planner judges by.
 pub(crate) const LOSSES_REMEMBERED: usize = 32;
+/// Its successor learns of this many tasks of each, the oldest first.
+pub(crate) const TASKS_PER_CASUALTY_MAX: usize = 256;
 /// A file goes missing for innocent reasons, such as an eviction, so that is forgiven more often.
 pub(crate) const MISSING_FILES_MAX: usize = 12;
 /// How many workers a job of one task may turn to.
@@ -134,8 +136,12 @@ pub(crate) const IDLE_EXECUTOR_LASTS: u64 = 200;
 pub(crate) const GUARANTEED_ROOM_DIVISOR: u64 = 4;
 /// A wide job loses its place on the disks only once it has sunk by this many levels.
 pub(crate) const LEVELS_SUNK_ON_DISK_MIN: u32 = 3;
-/// A job waits for the room of earlier jobs until it is this old. Then it makes do with what is left.
+/// A job waits for the room of a better one, unless that came this many jobs later.
+pub(crate) const LATER_JOBS_AWAITED: u64 = 16;
+/// It waits until it is this old. Then it makes do with what is left.
 pub(crate) const ROOM_AWAITED: u64 = 6000;
+/// A job whose summaries do not fit lets those catch up that came within this long of it.
+pub(crate) const COME_TOGETHER_WITHIN: u64 = 600;
 
 // Admission.
 

@@ -347,8 +347,28 @@ fn an_epoch_that_stops_its_workers_goes_to_its_coordinator_after_two() {
 
 #[test]
 fn it_does_so_even_if_it_stops_its_planner() {
-    open_bug("Q137", "a third worker", || {
-        check(24, |seed| stop_workers_of_an_epoch(seed, false));
+    check(24, |seed| stop_workers_of_an_epoch(seed, false));
+}
+
+#[test]
+fn so_does_an_epoch_of_a_link() {
+    check(24, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 8, 1);
+        let subject = subject(&mut cluster, 8);
+        let middle = InstructionCount(subject.instructions() / 16 * 9);
+        let question = question(&subject, 2);
+        cluster.link(nodes[0], &question, u64::MAX);
+        for stopped in 0.. {
+            assert!(cluster.run_until(DEADLINE, |it| it.replaying(middle, false).is_some()));
+            let node = cluster.replaying(middle, false).unwrap();
+            if node == nodes[0] {
+                break;
+            }
+            assert!(stopped < 2, "it was given to a third worker");
+            cluster.strike(Fault::Crash(node));
+        }
+        assert_is_linked(&mut cluster, &question);
+        cluster.finish(DEADLINE)
     });
 }
 

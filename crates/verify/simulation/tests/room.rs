@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use contrail_simulation::{Shape, Strategy, Tally, beside_link, cramped, cramped_storm, run_seeds};
-use contrail_testkit::open_bug;
+use contrail_query::Policy;
+use contrail_scheduler::{Limits, NodeId};
+use contrail_simulation::{
+    Cluster, Question, Shape, Strategy, Subject, Tally, beside_link, cramped, cramped_storm,
+    run_seeds,
+};
 
+const DEADLINE: Duration = Duration::from_secs(900);
 /// With many nodes, waiting at each for a replay would cost many times what is allowed here.
 const SHAPE: Shape =
     Shape { nodes: 16, cores_per_node: 2, replay: Duration::from_secs(200), checkpoints: 32 };
@@ -67,5 +72,64 @@ fn nor_does_it_on_these_seeds() {
 /// Six queries share one core, and room for about a seventieth of a run.
 #[test]
 fn nor_on_a_lone_core_with_next_to_no_room() {
-    open_bug("Q18", "has not ended within 900s", || _ = cramped_storm(91_000_161));
+    cramped_storm(91_000_161);
+}
+
+/// Seven queries of two series, one with fixed epochs, each of which once had the core while the other had the room.
+#[test]
+fn nor_if_the_first_in_line_for_the_core_is_not_the_first_for_the_disk() {
+    cramped_storm(94_000_332);
+}
+
+/// One core, on which a replay takes 0.8 s however short it is, and room for a fiftieth of the run.
+fn lone_core(seed: u64, fixed_epochs: Option<u64>) -> (Cluster, NodeId, Question) {
+    let mut cluster = Cluster::new(seed);
+    (cluster.pace.restore, cluster.pace.seal) =
+        (Duration::from_millis(400), Duration::from_millis(400));
+    let node = cluster.start([Limits::new(1, 800, u64::MAX)])[0];
+    let mut question = Subject::with_checkpoints(&mut cluster.random, 2000, 40)
+        .whole_question(Policy::Data, Strategy::PruneThenForward);
+    let instructions = question.subject.instructions();
+    question.job.layout.fixed_stride = fixed_epochs.map(|epochs| instructions / epochs);
+    cluster.set_summary_room(instructions / 50);
+    (cluster, node, question)
+}
+
+/// The replays that four seeds take, if so many queries come `pause` apart.
+fn replays(fixed_epochs: Option<u64>, queries: usize, pause: Duration) -> u64 {
+    let (tally, broken) = run_seeds(0..4, |seed| {
+        let (mut cluster, node, question) = lone_core(seed, fixed_epochs);
+        for _ in 0..queries {
+            cluster.submit(node, &question);
+            cluster.run_for(pause);
+        }
+        cluster.finish(DEADLINE)
+    });
+    assert_eq!(broken, []);
+    assert_eq!(tally.count("queries answered"), 4 * queries as u64);
+    tally.count("epochs sealed")
+}
+
+#[test]
+fn queries_that_are_a_few_epochs_apart_share_their_replays() {
+    let [alone, three] = [1, 3].map(|queries| replays(None, queries, Duration::from_secs(5)));
+    assert!(three < alone * 3 / 2, "three take {three} replays, and one {alone}");
+}
+
+#[test]
+fn the_evicted_pieces_of_a_fixed_epoch_are_replayed_together() {
+    let [free, fixed] = [None, Some(2)].map(|epochs| replays(epochs, 3, Duration::from_secs(5)));
+    assert!(fixed < free * 5 / 4, "fixed epochs take {fixed} replays, and free ones {free}");
+}
+
+#[test]
+fn a_stream_of_later_queries_does_not_keep_all_the_room() {
+    let (mut cluster, node, question) = lone_core(0, None);
+    let (first, mut later) = (cluster.submit(node, &question), None);
+    while !cluster.run_until(Duration::from_secs(3), |cluster| cluster.ending(first).is_some()) {
+        assert!(cluster.now() < 2 * DEADLINE, "the first query has not ended");
+        let earlier = later.replace(cluster.submit(node, &question));
+        earlier.into_iter().for_each(|query| cluster.cancel(query));
+    }
+    assert!(cluster.wait(first).is_some());
 }

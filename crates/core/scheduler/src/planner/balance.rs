@@ -15,7 +15,7 @@ use crate::{
     Event, Method, NodeId, Phase, TaskId,
     peer::Context,
     tuning::{
-        CONFIRMATION_LASTS, FAILURE_BACKOFF, FIRST_RESTORE_ESTIMATE, PLAIN_SPEEDUP,
+        CONFIRMATION_LASTS, EXCLUSION_MAX, FAILURE_BACKOFF, FIRST_RESTORE_ESTIMATE, PLAIN_SPEEDUP,
         SLOW_WORKER_FACTOR, SPLIT_GAIN_MIN, STALL_FACTOR,
     },
 };
@@ -83,7 +83,7 @@ impl Planner {
         let stuck = self.stuck_replays(context);
         for task in &stuck {
             let worker = self.workers.assignments[task].worker;
-            self.workers.view(worker).avoided_until = context.now.after(FAILURE_BACKOFF);
+            self.workers.view(worker).avoid_until(context.now.after(FAILURE_BACKOFF));
         }
         let is_stuck =
             |worker| stuck.iter().any(|task| self.workers.assignments[task].worker == worker);
@@ -161,15 +161,15 @@ impl Planner {
 
     /// Leaves a gap, which the next placement cuts up for the idle cores.
     fn move_replay(&mut self, task: TaskId, context: &Context) {
-        let (job, worker) = {
-            let assignment = &self.workers.assignments[&task];
-            (assignment.job, assignment.worker)
-        };
+        let Assignment { job, worker, ref replay, .. } = self.workers.assignments[&task];
+        let report = replay.as_ref().and_then(|replay| replay.report);
+        // Its next replay may stand still for as long, so it is better to wait that long for another's core.
+        let stalled = report.map_or(0, |report| report.ticks_stalled.min(EXCLUSION_MAX));
         let span = self.withdraw_replay(task);
         self.restarted.push(span);
         let view = self.workers.view(worker);
         view.rejected.insert(task);
-        view.avoided_until = context.now.after(FAILURE_BACKOFF);
+        view.avoid_until(context.now.after(FAILURE_BACKOFF.max(stalled)));
         let is_silent = context.now.since(view.heard_at) >= CONFIRMATION_LASTS;
         self.workers.events.push((job, Event::Moved { worker, span }));
         self.note_move(span, if is_silent { Move::Retry } else { Move::Theft });

@@ -1,10 +1,11 @@
 //! Turns the jobs of one scope into tasks, and places those.
 //!
 //! A planner holds nothing that cannot be found again: a successor learns of the summaries and
-//! the replays from the workers, and of the jobs from their clients. So two planners of one
+//! the replays from the workers, and of the jobs and the lost workers from their clients. So two planners of one
 //! series may overlap, which only repeats some work.
 
 mod balance;
+mod convoy;
 mod cutter;
 mod dataflow;
 mod placement;
@@ -22,6 +23,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use contrail_machine::{InstructionCount, Span};
 use contrail_query::Policy;
 
+pub(crate) use self::quarantine::Subject;
 use self::{
     dataflow::Dataflow,
     tiling::{TileState, Tiling},
@@ -37,7 +39,8 @@ use crate::{
     tuning::{
         BULK_COST_FACTOR, BULK_LASTS_MIN, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR,
         LIGHT_PASS_TICKS, LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS,
-        SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE, WIDE_READ_LASTS_MIN,
+        STARVED_AFTER, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
+        WIDE_READ_LASTS_MIN,
     },
     units::Tick,
 };
@@ -80,6 +83,7 @@ struct JobEntry {
     /// The best class that it can still have. Only the measured pace of the series can improve again.
     floor: Class,
     level: u32,
+    tier_on_disk: (Class, u32),
     is_cold: bool,
     /// It is a read of a graph that has cost enough to keep others waiting.
     is_expensive: bool,
@@ -88,6 +92,8 @@ struct JobEntry {
     added_at: Tick,
     /// When its client last had no text to take.
     read_at: Tick,
+    /// When the next epoch that it needs last had a summary or a replay.
+    supplied_at: Tick,
     /// Its stages may run, so it holds their files from now on.
     has_begun: bool,
     /// It is the first wide job here, needs no replay, and has had few `pass_ticks`.
@@ -204,11 +210,13 @@ impl Planner {
             floor: class,
             ticket: 0,
             level: 0,
+            tier_on_disk: (class, 0),
             is_cold: false,
             is_expensive: false,
             unsealed: 0,
             added_at: context.now,
             read_at: context.now,
+            supplied_at: context.now,
             has_begun: false,
             is_light: false,
             pass_ticks: 0,
@@ -251,7 +259,13 @@ impl Planner {
             let view = self.workers.views.get_mut(node).filter(|view| view.state == State::New);
             view.into_iter().for_each(|view| view.state = State::Lost);
         }
-        let Request { trace_taken, wants_epochs, .. } = request;
+        let Request { trace_taken, wants_epochs, casualties, .. } = request;
+        if !job.clients.contains_key(&from) {
+            self.workers.inherit(casualties, context);
+        }
+        if job.job.is_link() {
+            self.workers.quarantine.link_coordinator = Some(from);
+        }
         let heard_at = context.now;
         job.clients.insert(
             from,
@@ -361,6 +375,7 @@ impl Planner {
         self.record_events(context);
         self.choose_light_job();
         self.claim_room(context);
+        self.announce_own_tasks(context);
         let (jobs, cores) = (&self.jobs, self.workers.cores(context));
         let jobs_for = |worker| {
             jobs.iter().filter_map(|(&id, job)| job.order_for(id, worker, cores)).collect()
@@ -550,6 +565,10 @@ impl Planner {
             (job.class, job.level, job.is_cold, job.is_expensive) = now;
             self.workers.notify_all();
         }
+        job.tier_on_disk = match job.phase {
+            JobPhase::Running => room::tier_on_disk(job.tier_on_disk, job.tier()),
+            _ => job.tier(),
+        };
     }
 
     /// A pass is a chain of short tasks, each of which could wait for its class's next slice. So a wide
@@ -707,6 +726,11 @@ impl JobEntry {
         (self.class, self.level)
     }
 
+    /// Whether it has had text to take for so long that it ends at no pace that another should wait for.
+    fn waits_for_reader(&self, context: &Context) -> bool {
+        context.now.since(self.read_at) >= STARVED_AFTER
+    }
+
     /// The least is served first.
     fn place(&self) -> ((Class, u32), u64) {
         (self.tier(), self.ticket)
@@ -725,6 +749,7 @@ impl JobEntry {
             job: Some(self.job.clone()),
             class,
             tier,
+            tier_on_disk: self.tier_on_disk,
             ticket,
             is_cold,
             is_expensive,

@@ -40,7 +40,7 @@ struct Want {
 
 impl Planner {
     pub(super) fn place(&mut self, context: &mut Context) {
-        let jobs = self.jobs_in_order();
+        let jobs = self.jobs_in_convoys(context);
         jobs.iter().for_each(|&job| self.plan_gaps(job, context));
         let (mut planned, ranks) = self.rank_wants(&jobs);
         for worker in self.workers.live().map(|(id, _)| id).collect::<Vec<_>>() {
@@ -49,12 +49,15 @@ impl Planner {
             self.yield_room(worker, &ranks, context);
         }
         planned.retain(|&want| !self.deal_if_suspect(want, &ranks, context));
+        for job in self.jobs_starved_of_room(context) {
+            self.deal_next_epoch(job, &mut planned, &ranks, context);
+        }
         while let Some(tier) = planned.front().map(|want| want.tier) {
             let count = planned.iter().take_while(|want| want.tier == tier).count();
             let mut queue: VecDeque<Want> = planned.drain(..count).collect();
             // Idle cores come first. Then epochs queue behind other series' work.
-            self.deal(&mut queue, true, &ranks, context);
-            self.deal(&mut queue, false, &ranks, context);
+            self.deal(&mut queue, (true, usize::MAX), &ranks, context);
+            self.deal(&mut queue, (false, usize::MAX), &ranks, context);
             if !queue.is_empty() {
                 return;
             }
@@ -99,7 +102,7 @@ impl Planner {
                 (idle.min(cores as usize) as f64).clamp(count, count * EPOCHS_PER_LOST_EPOCH_MAX);
         }
         for (share, gap) in apportion(count as u64, gaps) {
-            let epochs = match self.layout.fixed_stride {
+            let epochs = match self.stride() {
                 Some(stride) => self.fixed_epochs(gap, stride),
                 None => Cutter::new(gap, &self.layout).divide(share),
             };
@@ -108,9 +111,14 @@ impl Planner {
         }
     }
 
+    /// If the epochs are fixed, they are cut at every multiple of this.
+    fn stride(&self) -> Option<u64> {
+        let shortest = (self.layout.instructions.0 / PLANNED_EPOCHS_MAX).max(1);
+        self.layout.fixed_stride.map(|stride| stride.max(shortest))
+    }
+
     /// Covers `gap`, and goes on to the nearest multiples of `stride` where no tile is in the way.
     fn fixed_epochs(&self, gap: Span, stride: u64) -> Vec<Span> {
-        let stride = stride.max(self.layout.instructions.0 / PLANNED_EPOCHS_MAX).max(1);
         let cell = |number: u64| {
             let end = (number + 1).saturating_mul(stride).min(self.layout.instructions.0);
             Span::new(number * stride, end)
@@ -183,11 +191,33 @@ impl Planner {
         true
     }
 
+    /// Deals the one epoch that the job waits for, before all that better jobs have yet to begin.
+    fn deal_next_epoch(
+        &mut self,
+        job: JobId,
+        planned: &mut VecDeque<Want>,
+        ranks: &Ranks,
+        context: &mut Context,
+    ) {
+        let own = &self.jobs[&job];
+        let Some((Tile { span, .. }, direction)) = own.next_tile(&self.tiling) else { return };
+        let is_next = |want: &Want| want.span == span && span.end <= own.job.layout.instructions;
+        let Some(index) = planned.iter().position(is_next) else { return };
+        let tier = own.tier();
+        let mut next = [Want { span, job, tier, direction, rank: 1, is_blocking: true }].into();
+        self.deal(&mut next, (false, 1), ranks, context);
+        match next.pop_front() {
+            Some(rest) => planned[index].span = rest.span,
+            None => _ = planned.remove(index),
+        }
+    }
+
     /// Gives each worker with free cores a block from the head of `queue`, which has one class and level.
+    /// It deals no more than `epochs_max`.
     fn deal(
         &mut self,
         queue: &mut VecDeque<Want>,
-        idle_only: bool,
+        (idle_only, mut epochs_max): (bool, usize),
         ranks: &Ranks,
         context: &mut Context,
     ) {
@@ -226,10 +256,11 @@ impl Planner {
             let share = (queue.len() * free).div_ceil(offered).min(free);
             let count = if queue.len() >= 2 * cores { worker_cores } else { share };
             offered -= free;
-            for _ in 0..count {
+            for _ in 0..count.min(epochs_max) {
                 if !self.assign_replay(worker, queue, (ranks, roomy.is_some()), context) {
                     break;
                 }
+                epochs_max -= 1;
             }
         }
     }
@@ -258,14 +289,11 @@ impl Planner {
         context: &mut Context,
     ) -> bool {
         let Some(head) = queue.front() else { return false };
-        let in_line = self.room_in_line(worker, head.job, context);
-        let room @ [_, share] = in_line
-            .unwrap_or([self.workers.views[&worker].capacity.room.bytes, self.disk_share(worker)]);
-        self.join_head(queue, share, context);
+        let is_in_line = self.is_in_line(worker, head.job, context);
+        let room @ [_, share] = self.room_to_fill(worker, is_in_line);
+        let has_joined = self.join_head(queue, share, context);
         let want = &mut queue[0];
-        let pieces = self.expected_bytes(want.span, share).div_ceil(share);
-        let shortest = self.shortest_epoch(want.span, context);
-        let len = want.span.len().div_ceil(pieces.max(1)).max(shortest).min(want.span.len());
+        let len = self.len_of_next_epoch(want, (share, has_joined), context);
         let Span { start, end } = want.span;
         let (span, rest) = match want.direction {
             Direction::Forward => {
@@ -275,7 +303,7 @@ impl Planner {
         };
         let bytes = self.expected_bytes(span, share);
         let may_wait = has_room_elsewhere
-            || in_line.is_some()
+            || is_in_line
             || context.now < self.workers.views[&worker].awaits_room_until;
         let kept_rank = match may_wait {
             true => UNWANTED - 1,
@@ -302,6 +330,27 @@ impl Planner {
         true
     }
 
+    /// How much of the tile is replayed now, in `share` bytes. If the tile `is_joined`, so can its rest be.
+    ///
+    /// It ends at a cut that the jobs have already, if one is near. A new cut would cost them what they have made
+    /// of that epoch, and with each replay of the run they would have more and shorter epochs.
+    fn len_of_next_epoch(
+        &self,
+        want: &Want,
+        (share, is_joined): (u64, bool),
+        context: &Context,
+    ) -> u64 {
+        let (whole, bytes) = (want.span.len(), self.expected_bytes(want.span, share));
+        let fitting = (whole as f64 * share as f64 / bytes.max(1) as f64) as u64;
+        let even = whole.div_ceil(bytes.div_ceil(share).max(1));
+        let shortest = self.shortest_epoch(want.span, context).max(1);
+        let len = if is_joined { fitting } else { even }.max(shortest).min(whole);
+        let entry = want.direction.entry(want.span);
+        let old = self.cuts_within(want.span).map(|cut| cut.0.abs_diff(entry.0));
+        let near = old.filter(|&old| len < whole && (len / 2..=len.max(fitting)).contains(&old));
+        near.max().unwrap_or(len)
+    }
+
     /// An epoch must be worth the plain replay that leads up to it.
     pub(super) fn shortest_epoch(&self, span: Span, context: &Context) -> u64 {
         let shortest = Cutter::new(span, &self.layout).shortest() as f64;
@@ -309,10 +358,11 @@ impl Planner {
     }
 
     /// Summaries are evicted one by one, and leave short neighbouring epochs that would each cost a
-    /// restore. While there are more epochs than cores, the first takes in those that follow it.
-    fn join_head(&mut self, queue: &mut VecDeque<Want>, share: u64, context: &Context) {
-        let cores = self.workers.cores(context);
-        while queue.len() as u64 > cores && self.layout.fixed_stride.is_none() {
+    /// restore. While there are more epochs than cores, the first takes in those that follow it,
+    /// until it fills `share`. Returns whether it has taken any.
+    fn join_head(&mut self, queue: &mut VecDeque<Want>, share: u64, context: &Context) -> bool {
+        let (cores, count) = (self.workers.cores(context), queue.len());
+        while queue.len() as u64 > cores && self.expected_bytes(queue[0].span, share) < share {
             let (head, next) = (queue[0], queue[1]);
             let start = head.span.start.min(next.span.start);
             let span = Span { start, end: head.span.end.max(next.span.end) };
@@ -320,14 +370,17 @@ impl Planner {
             let usual = (job.span().len() / cores).min(EPOCH_INSTRUCTIONS_MAX);
             let touches = head.direction.exit(head.span) == head.direction.entry(next.span);
             // The next epoch may be wanted for a longer length of the run than the one that is replayed.
-            let may_join = touches && span.end <= job.layout.instructions;
-            if !may_join || span.len() > usual || self.expected_bytes(span, share) > share {
-                return;
+            let keeps_fixed_cuts =
+                self.stride().is_none_or(|it| span.start.0 / it == (span.end.0 - 1) / it);
+            let may_join = touches && span.end <= job.layout.instructions && keeps_fixed_cuts;
+            if !may_join || span.len() > usual {
+                break;
             }
             self.tiling.insert(span, TileState::Planned);
             queue.remove(1);
             queue[0].span = span;
         }
+        queue.len() < count
     }
 }
 

@@ -7,19 +7,23 @@
 //!   too, the count of lost coordinators ends its query.
 //! - Once three machines are lost with work that is still to do, the planner is on *probation*. Of the workers
 //!   that join it tries one at a time, and pauses longer after each that it loses, until one finishes a task.
+//!
+//! The planner's own node may be among the lost. So its clients keep the *casualties*, and hand them to its successor.
 
 use contrail_machine::Span;
+use serde::{Deserialize, Serialize};
 
 use super::{
     verdicts::Appetite,
     workers::{Assignment, View, Workers},
 };
 use crate::{
-    JobId, NodeId, Position, Work,
+    JobId, NodeId, Position, Stage, Work,
+    message::Casualty,
     peer::Context,
     tuning::{
         CONFIRMATION_LASTS, EXCLUSION_MAX, FIRST_TRIAL_PAUSE, LOSSES_REMEMBERED,
-        MACHINES_LOST_FOR_PROBATION, MACHINES_LOST_FOR_SUSPICION,
+        MACHINES_LOST_FOR_PROBATION, MACHINES_LOST_FOR_SUSPICION, TASKS_PER_CASUALTY_MAX,
     },
     units::Tick,
 };
@@ -28,13 +32,23 @@ use crate::{
 pub(super) struct Quarantine {
     losses: Vec<Loss>,
     probation: Option<Probation>,
+    /// One of the nodes that wait for the series' link, whose ID names none.
+    pub(super) link_coordinator: Option<NodeId>,
 }
 
 /// Tells whether two tasks do the same, though their epochs may be cut otherwise.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Subject {
-    name: &'static str,
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Subject {
+    kind: Kind,
     span: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Replay,
+    Stage(Stage),
+    Save,
+    FinalStep,
 }
 
 /// A worker that fell silent while it had tasks, and has not come back.
@@ -60,12 +74,18 @@ struct Probation {
 
 impl Subject {
     pub(super) fn replay(span: Span) -> Subject {
-        Subject { name: "replay", span }
+        Subject { kind: Kind::Replay, span }
     }
 
     /// Work that is about no instructions is told apart by its rank.
     pub(super) fn of(work: &Work, rank: u64) -> Subject {
-        Subject { name: work.name(), span: work.span().unwrap_or(Span::new(rank, rank + 1)) }
+        let kind = match work {
+            Work::Replay { .. } => Kind::Replay,
+            Work::Epochs { stage, .. } => Kind::Stage(*stage),
+            Work::Save { .. } => Kind::Save,
+            _ => Kind::FinalStep,
+        };
+        Subject { kind, span: work.span().unwrap_or(Span::new(rank, rank + 1)) }
     }
 
     /// Where the task was when its worker was lost. Deaths at different places of an epoch say nothing of it.
@@ -82,7 +102,7 @@ impl Subject {
     }
 
     fn overlaps(self, other: Subject) -> bool {
-        self.name == other.name && self.span.overlaps(other.span)
+        self.kind == other.kind && self.span.overlaps(other.span)
     }
 
     fn without(self, done: Subject) -> impl Iterator<Item = Subject> {
@@ -118,6 +138,16 @@ impl Quarantine {
         self.probation = Some(Probation { coordinator: Some(coordinator), ..Probation::default() });
     }
 
+    fn add(&mut self, loss: Loss) {
+        self.losses.truncate(LOSSES_REMEMBERED);
+        self.losses.insert(0, loss);
+        if self.probation.is_none() {
+            let first = first_of_machines(self.losses.iter(), MACHINES_LOST_FOR_PROBATION);
+            self.probation =
+                first.map(|at| Probation { since: at.after(1), ..Probation::default() });
+        }
+    }
+
     /// It was only paused or cut off.
     pub(super) fn note_return(&mut self, worker: NodeId) {
         if self.losses.extract_if(.., |loss| loss.worker == worker).count() > 0
@@ -148,17 +178,36 @@ impl Workers {
         };
         let life = [view.known_since, view.heard_at];
         let undone = self.assignments_at(worker).map(Subject::place_of).collect();
-        let Quarantine { losses, probation } = &mut self.quarantine;
-        losses.truncate(LOSSES_REMEMBERED);
-        losses.insert(0, Loss { worker, life, undone });
-        if probation.is_none() {
-            let first = first_of_machines(losses.iter(), MACHINES_LOST_FOR_PROBATION);
-            *probation = first.map(|at| Probation { since: at.after(1), ..Probation::default() });
-        }
-        if let Some(probation) = probation.as_mut().filter(|it| it.on_trial == Some(worker)) {
+        self.quarantine.add(Loss { worker, life, undone });
+        let probation = self.quarantine.probation.as_mut();
+        if let Some(probation) = probation.filter(|it| it.on_trial == Some(worker)) {
             let pause = FIRST_TRIAL_PAUSE << probation.trials_lost.min(u8::BITS);
             probation.next_trial_at = now.after(pause.min(EXCLUSION_MAX));
             probation.trials_lost += 1;
+        }
+    }
+
+    /// The lost workers, and the planner's node with what it does for the job.
+    pub(super) fn casualties(&self, job: JobId, planner: NodeId) -> Vec<Casualty> {
+        let own = self.assignments_at(planner).filter(|one| one.job == job || one.replay.is_some());
+        let own = Vec::from_iter(own.map(Subject::place_of));
+        let lost = self.quarantine.losses.iter().map(|loss| (loss.worker, &loss.undone));
+        let all = lost.chain([(planner, &own)]).filter(|(_, undone)| !undone.is_empty());
+        let casualty = |(worker, undone): (NodeId, &Vec<Subject>)| Casualty {
+            worker,
+            undone: undone.iter().copied().take(TASKS_PER_CASUALTY_MAX).collect(),
+        };
+        all.map(casualty).collect()
+    }
+
+    /// Takes over an earlier planner's losses. Its clock means nothing here, so they count as other
+    /// machines than each other and than the present workers.
+    pub(super) fn inherit(&mut self, casualties: Vec<Casualty>, context: &Context) {
+        for Casualty { worker, undone } in casualties.into_iter().rev() {
+            let is_known = self.quarantine.losses.iter().any(|loss| loss.worker == worker);
+            if !is_known && worker != context.id && !self.is_live(worker) {
+                self.quarantine.add(Loss { worker, life: [context.now; 2], undone });
+            }
         }
     }
 
@@ -177,7 +226,7 @@ impl Workers {
         next.is_some()
     }
 
-    /// Where the work must run, if it is suspect. A link has no one coordinator, and its planner stands in.
+    /// Where the work must run, if it is suspect. If its coordinator cannot take it, the planner stands in.
     pub(super) fn confine(
         &self,
         (job, subject): (JobId, Subject),
@@ -186,7 +235,8 @@ impl Workers {
     ) -> Option<NodeId> {
         let usable =
             self.quarantine.is_suspect(subject).then(|| self.usable(appetite, context.now))?;
-        [job.client, context.id].into_iter().find(|node| usable.contains(node))
+        let coordinators = [Some(job.client), self.quarantine.link_coordinator, Some(context.id)];
+        coordinators.into_iter().flatten().find(|node| usable.contains(node))
     }
 }
 

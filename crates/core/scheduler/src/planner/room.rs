@@ -11,8 +11,9 @@ use contrail_machine::{InstructionCount, Span};
 use super::{JobPhase, Planner};
 use crate::{
     Blob, Class, Event, JobId, NodeId, Stored,
+    message::Capacity,
     peer::Context,
-    tuning::{ROOM_AWAITED, STARVED_AFTER, SUMMARY_SIZE_MARGIN},
+    tuning::{LEVELS_SUNK_ON_DISK_MIN, ROOM_AWAITED, SUMMARY_SIZE_MARGIN},
 };
 
 /// For each wanted summary, by its start.
@@ -29,44 +30,46 @@ pub(super) struct Rank {
 /// The place of a summary that no job wants.
 pub(super) const UNWANTED: usize = usize::MAX;
 
+/// The class and the level by which a job has the disk, given those by which it had it so far.
+///
+/// A wide job sinks as its passes run. If the disk followed at once, each would lose its summaries to the
+/// next of its size, just before it ends.
+pub(super) fn tier_on_disk(before: (Class, u32), now: (Class, u32)) -> (Class, u32) {
+    let is_wide = |class| matches!(class, Class::Batch | Class::Bulk);
+    let is_near = now.1 < before.1.saturating_add(LEVELS_SUNK_ON_DISK_MIN);
+    if is_wide(before.0) && is_wide(now.0) && is_near { before } else { now }
+}
+
 impl Planner {
     /// Works out, for the next orders, what each worker should keep from later planners.
     pub(super) fn claim_room(&mut self, context: &Context) {
         let jobs = self.jobs.values().filter(|job| job.phase == JobPhase::Running);
-        // Jobs that wait for their readers end at no pace that another should wait for.
-        let moving = jobs.filter(|job| context.now.since(job.read_at) < STARVED_AFTER);
+        let moving = jobs.filter(|job| !job.waits_for_reader(context));
         let unsealed = moving.map(|job| job.unsealed).max().filter(|_| self.has_summaries());
-        let replays = self.workers.assignments.values().filter_map(|one| one.replay.as_ref());
-        let placed: u64 = replays.map(|replay| replay.span.len()).sum();
-        // What has no worker yet may all go to one.
-        let unplaced_bytes = unsealed.map(|unsealed| match unsealed.saturating_sub(placed) {
+        // It may all go to one worker, since even a replay that is under way may be moved or split.
+        self.workers.coming_bytes = unsealed.map(|unsealed| match unsealed {
             0 => 0,
-            unplaced => self.expected_bytes(Span::new(0, unplaced), u64::MAX),
+            _ => self.expected_bytes(Span::new(0, unsealed), u64::MAX),
         });
-        let due = self.workers.live().filter(|(_, view)| view.must_send);
-        for worker in Vec::from_iter(due.map(|(worker, _)| worker)) {
-            let under_way = self.bytes_under_way(worker, self.disk_share(worker));
-            let coming_bytes = unplaced_bytes.map(|bytes| bytes.saturating_add(under_way));
-            self.workers.view(worker).coming_bytes = coming_bytes;
-        }
     }
 
-    /// If the job waits there for earlier planners: the room that it may fill meanwhile, and one replay's share.
-    pub(super) fn room_in_line(
-        &self,
-        worker: NodeId,
-        job: JobId,
-        context: &Context,
-    ) -> Option<[u64; 2]> {
-        let capacity = self.workers.views[&worker].capacity;
-        let is_patient = context.now.since(self.jobs[&job].added_at) < ROOM_AWAITED;
-        let bytes = capacity.room.bytes_in_line.filter(|_| is_patient)?;
-        let share = match self.sealed[1] {
-            0 => bytes / u64::from(capacity.cores.max(1)),
+    /// Whether the job waits there for the room of other planners.
+    pub(super) fn is_in_line(&self, worker: NodeId, job: JobId, context: &Context) -> bool {
+        self.workers.views[&worker].capacity.room.is_in_line
+            && context.now.since(self.jobs[&job].added_at) < ROOM_AWAITED
+    }
+
+    /// The room in which a replay may begin, and its share of that.
+    pub(super) fn room_to_fill(&self, worker: NodeId, is_in_line: bool) -> [u64; 2] {
+        let Capacity { room, cores, .. } = self.workers.views[&worker].capacity;
+        let [bytes, share] = match self.sealed[1] {
+            // A larger summary would be evicted before it is read, and be made again and again.
+            _ if !is_in_line => [room.bytes, self.disk_share(worker).min(room.bytes_unclaimed)],
+            0 => [room.bytes_unclaimed, room.bytes_unclaimed / u64::from(cores.max(1))],
             // Room will come, so the epochs are as long as they would be then.
-            _ => capacity.room.bytes_per_core,
+            _ => [room.bytes_unclaimed, room.bytes_per_core],
         };
-        Some([bytes, share.max(1)])
+        [bytes, share.max(1)]
     }
 
     /// If all of `wanted` fit the disks beside what is wanted there: the workers that have room for the first.

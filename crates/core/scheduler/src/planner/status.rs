@@ -45,6 +45,7 @@ impl Planner {
         self.jobs.get_mut(&id).expect("it is planned here").progress = may_lag.then_some(progress);
         let job = &self.jobs[&id];
         for (&client, subscription) in &job.clients {
+            let can_outlive_planner = client != context.id;
             let first = subscription.trace_taken.min(job.trace.len());
             // The last status may be the only one that the client waits for.
             let most = if job.is_complete { usize::MAX } else { TRACE_ENTRIES_PER_STATUS_MAX };
@@ -56,8 +57,20 @@ impl Planner {
                 progress,
                 epochs: subscription.wants_epochs.then(|| epochs.clone()),
                 trace: (first, job.trace[first..].iter().take(most).cloned().collect()),
+                casualties: match can_outlive_planner {
+                    true => self.workers.casualties(id, context.id),
+                    false => Vec::new(),
+                },
             };
             context.send(client, Body::Status(status));
+        }
+    }
+
+    /// A task may stop this node as it starts, so its job's clients are told of it first.
+    pub(super) fn announce_own_tasks(&mut self, context: &Context) {
+        for task in self.workers.assignments_at(context.id).filter(|one| one.first_sent.is_none()) {
+            let job = self.jobs.get_mut(&task.job).expect("its job exists");
+            job.must_report |= job.clients.keys().any(|&client| client != context.id);
         }
     }
 

@@ -29,6 +29,8 @@ pub(super) struct Workers {
     /// The most memory that a worker has lately been able to give a task, and when.
     pub(super) largest: (u64, Tick),
     pub(super) quarantine: Quarantine,
+    /// See [`Orders::coming_bytes`].
+    pub(super) coming_bytes: Option<u64>,
     /// Decisions that have yet to be added to their jobs' traces.
     pub(super) events: Vec<(JobId, Event)>,
 }
@@ -65,8 +67,6 @@ pub(super) struct View {
     pub(super) deletions: BTreeMap<BlobId, Option<u64>>,
     /// The planner evicts nothing that it wants there before this, having lately stood in line.
     pub(super) awaits_room_until: Tick,
-    /// See [`Orders::coming_bytes`].
-    pub(super) coming_bytes: Option<u64>,
     pub(super) must_send: bool,
 }
 
@@ -302,7 +302,7 @@ impl Workers {
                 tasks: is_told_of_tasks.then(|| tasks.collect()),
                 deletions: view.deletions.keys().copied().collect(),
                 inventory_seen: view.inventory_version,
-                coming_bytes: view.coming_bytes,
+                coming_bytes: self.coming_bytes,
             };
             let sequence = context.send(worker, Body::Orders(orders));
             view.deletions.values_mut().for_each(|sent| _ = sent.get_or_insert(sequence));
@@ -336,9 +336,13 @@ impl View {
         }
     }
 
+    pub(super) fn avoid_until(&mut self, until: Tick) {
+        self.avoided_until = self.avoided_until.max(until);
+    }
+
     /// Returns whether it has changed.
     pub(super) fn set_capacity(&mut self, capacity: Capacity, now: Tick) -> bool {
-        if self.capacity.room.bytes_in_line.is_some() && capacity.room.bytes_in_line.is_none() {
+        if self.capacity.room.is_in_line && !capacity.room.is_in_line {
             // The other workers are about to offer more room too.
             self.awaits_room_until = now.after(CONFIRMATION_LASTS);
         }

@@ -348,13 +348,14 @@ impl Worker {
     }
 
     fn take_job(&mut self, session: SessionId, order: JobOrder, context: &Context) {
-        let JobOrder { id, job, class, tier, ticket, is_cold, is_expensive, cores, admission } =
-            order;
+        let JobOrder {
+            id, job, class, tier, ticket, is_cold, is_expensive, cores, admission, ..
+        } = order;
         self.last_ticket = self.last_ticket.max(ticket);
         if let Some(claim) = self.session(session).jobs.get_mut(&id) {
             let was_expensive = std::mem::replace(&mut claim.is_expensive, is_expensive);
             (claim.class, claim.tier, claim.is_cold) = (class, tier, is_cold);
-            claim.tier_on_disk = room::tier_on_disk(claim.tier_on_disk, (class, tier.1));
+            claim.tier_on_disk = order.tier_on_disk;
             if admission == Admission::Granted {
                 (claim.is_admitted, claim.awaits_verdict) = (true, false);
             }
@@ -374,7 +375,7 @@ impl Worker {
                 job,
                 class,
                 tier,
-                tier_on_disk: (class, tier.1),
+                tier_on_disk: order.tier_on_disk,
                 ticket,
                 is_cold,
                 is_expensive,

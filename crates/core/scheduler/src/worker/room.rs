@@ -1,7 +1,8 @@
 //! How the room for summaries is divided among the planners.
 //!
-//! It goes by the same order as the cores, but every planner is sure of a part. A planner that is behind an
-//! earlier one of its class stands *in line*: it begins only the replays that it can keep, and waits for the rest.
+//! It goes by the same order as the cores, but every planner is sure of a part. A planner that is behind
+//! another stands *in line*: it begins only the replays that it can keep, and waits for the rest. In its small part
+//! it could make only short epochs, each of which would take a core from the other for a whole restore.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use super::{SessionId, Worker, dispatch::Arrival};
 use crate::{
     Class, Series, Stored,
     message::{Room, Scope},
-    tuning::{GUARANTEED_ROOM_DIVISOR, LEVELS_SUNK_ON_DISK_MIN, SUSPECT_AFTER},
+    tuning::{GUARANTEED_ROOM_DIVISOR, LATER_JOBS_AWAITED, SUSPECT_AFTER},
     units::Tick,
 };
 
@@ -23,16 +24,6 @@ struct Place {
     arrival: Arrival,
 }
 
-/// The class and the level by which a job has the disk, given those by which it had it so far.
-///
-/// A wide job sinks as its passes run. If the disk followed at once, each would lose its summaries to the
-/// next of its size, just before it ends.
-pub(super) fn tier_on_disk(before: (Class, u32), now: (Class, u32)) -> (Class, u32) {
-    let is_wide = |class| matches!(class, Class::Batch | Class::Bulk);
-    let is_near = now.1 < before.1.saturating_add(LEVELS_SUNK_ON_DISK_MIN);
-    if is_wide(before.0) && is_wide(now.0) && is_near { before } else { now }
-}
-
 impl Worker {
     pub(super) fn room_for(&self, id: SessionId, series: Series, now: Tick) -> Room {
         let rank = |id: SessionId| (self.place_of(id).is_none(), self.place_of(id), id);
@@ -42,7 +33,7 @@ impl Worker {
         let mut others: Vec<_> = self.sessions.keys().map(|&other| rank(other)).collect();
         others.sort();
         // After a fault one series can have several planners, and its files must count only once.
-        let (mut counted, mut claimed) = (BTreeSet::new(), None::<u64>);
+        let (mut counted, mut claimed, mut is_in_line) = (BTreeSet::new(), 0_u64, false);
         for other_rank @ (.., other_id) in others.into_iter().filter(|other| other.2 != id) {
             let Scope::Series(other_series) = other_id.1 else { continue };
             let is_theirs = |file: &Stored| {
@@ -54,38 +45,41 @@ impl Worker {
             let held: u64 = files.filter(is_theirs).map(|file| file.bytes).sum();
             let is_ahead = other_rank < rank(id);
             bytes = bytes.saturating_sub(if is_ahead { held } else { held.min(guaranteed) });
-            if let Some(coming) =
-                self.claim_before(other_id, id, now).filter(|_| is_ahead || is_new)
-            {
-                claimed = Some(coming.saturating_add(claimed.unwrap_or(0)));
+            if let Some(coming) = self.claim_of(other_id, id, now).filter(|_| is_ahead || is_new) {
+                claimed = claimed.saturating_add(coming);
+                is_in_line |= self.should_wait(id, other_id);
             }
         }
+        let replays_at_once = self.limits.cores.min(self.limits.cores_per_query);
         Room {
             bytes: bytes.max(guaranteed),
-            bytes_per_core: self.summaries.room_bytes / u64::from(self.limits.cores),
-            bytes_in_line: claimed.map(|claimed| bytes.saturating_sub(claimed).max(guaranteed)),
+            bytes_per_core: self.summaries.room_bytes / u64::from(replays_at_once),
+            bytes_unclaimed: bytes.saturating_sub(claimed).max(guaranteed),
+            is_in_line,
         }
     }
 
-    /// What `other` has yet to seal here, if `own` should wait for it. Only earlier jobs are waited for, so no
-    /// stream of later ones prolongs the wait. Workers that joined at different times may disagree on the places,
-    /// but not on the tickets, which keep the waits from going in a circle.
-    fn claim_before(&self, other: SessionId, own: SessionId, now: Tick) -> Option<u64> {
+    /// What `other` may yet seal here, if `own` should leave room for it.
+    fn claim_of(&self, other: SessionId, own: SessionId, now: Tick) -> Option<u64> {
         let session = &self.sessions[&other];
         if other.1 == own.1 || now.since(session.heard_at) >= SUSPECT_AFTER {
             return None;
         }
         // A new planner places its first replays before it has told of its job, so it counts as the latest.
-        let Some(theirs) = self.place_of(other) else { return Some(u64::MAX) };
-        let oldest = |id: SessionId| {
-            self.sessions[&id].jobs.iter().map(|(&job, claim)| (claim.ticket, job)).min()
+        if session.jobs.is_empty() { Some(u64::MAX) } else { session.coming_bytes }
+    }
+
+    /// Only earlier jobs and the next few are waited for, so no stream of later ones prolongs the wait. Workers that
+    /// joined at different times may disagree on the arrivals, but not on the tiers and the tickets, which keep the
+    /// waits from going in a circle.
+    fn should_wait(&self, own: SessionId, other: SessionId) -> bool {
+        let standing = |id: SessionId| {
+            let oldest = self.sessions[&id].jobs.iter().map(|(&job, claim)| (claim.ticket, job));
+            self.place_of(id).map(|place| (place.class, place.level)).zip(oldest.min())
         };
-        let is_earlier = |ours: Place| {
-            theirs.class == ours.class
-                && theirs.arrival < ours.arrival
-                && oldest(other) < oldest(own)
-        };
-        session.coming_bytes.filter(|_| self.place_of(own).is_none_or(is_earlier))
+        let (Some(ours), Some(theirs)) = (standing(own), standing(other)) else { return true };
+        let [(our_ticket, _), (their_ticket, _)] = [ours.1, theirs.1];
+        theirs < ours && their_ticket.saturating_sub(our_ticket) <= LATER_JOBS_AWAITED
     }
 
     fn place_of(&self, id: SessionId) -> Option<Place> {
