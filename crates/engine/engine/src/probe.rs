@@ -16,7 +16,7 @@ use crate::{
 const ANSWER_TIMEOUT: Duration = TICK.saturating_mul(FIRST_LIMIT_TICKS);
 
 pub(crate) async fn run(driver: Arc<Driver>) {
-    let has_passed = match driver.config.launcher.spawn() {
+    let has_passed = match driver.config.launcher.spawn(ANSWER_TIMEOUT).await {
         Ok(executor) => {
             let has_passed = keeps_answering(&executor, &driver).await;
             executor.kill();

@@ -104,6 +104,7 @@ const FILES_FETCHED_AT_ONCE: usize = 8;
 const ITEMS_FETCHED_AT_ONCE: usize = 16;
 /// The store's limit on a chunk is far lower. This only keeps a hostile store from filling the memory.
 const OBJECT_BYTES_MAX: u64 = 256 << 20;
+const STALLED: &str = "an executor has stalled";
 
 pub(crate) async fn run(
     driver: Arc<Driver>,
@@ -118,20 +119,30 @@ pub(crate) async fn run(
             executor.kill();
             // Its memory is part of this task's reservation.
             _ = timeout(EXIT_TIMEOUT, executor.exit()).await;
-            driver.config.launcher.spawn()
+            start_executor(&driver, &grant).await
         }
-        None => driver.config.launcher.spawn(),
+        None => start_executor(&driver, &grant).await,
     };
     let (outcome, survivor) = match executor {
         Ok(executor) => Session::new(driver.clone(), grant, executor).run(&mut controls).await,
-        Err(error) => {
-            (Err(Failure::OverBudget(format!("no executor starts: {error}")).into()), None)
-        }
+        Err(failure) => (Err(failure.into()), None),
     };
     let retained_bytes = survivor.as_ref().map(|executor| executor.usage().resident_bytes);
     lock(&driver.idle).extend(survivor.map(|executor| (executor_id, Idle { executor, run })));
     lock(&driver.running).remove(&id);
     driver.with_peer(|peer| peer.task_ended(id, outcome, retained_bytes));
+}
+
+/// An executor that stands still as it starts counts like one that does so later.
+async fn start_executor(driver: &Driver, grant: &Grant) -> Result<Executor, Failure> {
+    let patience = TICK * lock(&driver.stalls).limit_ticks(Stall::of(grant));
+    driver.config.launcher.spawn(patience).await.map_err(|error| match error.kind() {
+        io::ErrorKind::TimedOut => {
+            lock(&driver.stalls).add(Stall::of(grant));
+            Failure::Unavailable(STALLED.into())
+        }
+        _ => Failure::OverBudget(format!("no executor starts: {error}")),
+    })
 }
 
 impl Session {
@@ -194,7 +205,7 @@ impl Session {
             return (outcome, Some(self.executor));
         }
         self.executor.kill();
-        let stalled = || (Err(Failure::Unavailable("an executor has stalled".into()).into()), None);
+        let stalled = || (Err(Failure::Unavailable(STALLED.into()).into()), None);
         if self.stall_watch.is_stalled() {
             lock(&self.driver.stalls).add(Stall::of(&self.grant));
             // Whatever froze this executor has most likely frozen those too.

@@ -331,7 +331,7 @@ async fn an_executor_that_adds_to_a_file_which_it_has_handed_over_is_ended() {
 /// Passes tasks on to a real executor, and returns the first order that is `is_kept`.
 fn pass_on(front: &Channel, is_kept: impl Fn(&Work) -> bool) -> Option<Order> {
     let (real, runtime) = (Launcher::Thread(crate::serve), tokio::runtime::Runtime::new().unwrap());
-    let real = runtime.block_on(async { real.spawn().unwrap() });
+    let real = runtime.block_on(real.spawn(std::time::Duration::ZERO)).unwrap();
     let (sender, receiver) = (front.clone(), real.clone());
     runtime.spawn(async move {
         while let Some(frame) = receiver.receive().await {

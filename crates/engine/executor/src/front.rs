@@ -12,6 +12,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread,
+    time::Duration,
 };
 
 use tokio::{
@@ -68,8 +69,9 @@ impl Launcher {
         Launcher::Process { program: "/proc/self/exe".into(), arguments }
     }
 
-    /// Needs a tokio runtime, and blocks for about a millisecond. There is no limit on memory yet.
-    pub fn spawn(&self) -> io::Result<Executor> {
+    /// Takes about a millisecond. A process whose program has not begun within `patience` is killed,
+    /// and the error is [`io::ErrorKind::TimedOut`]. There is no limit on memory yet.
+    pub async fn spawn(&self, patience: Duration) -> io::Result<Executor> {
         let (socket, childs_socket) = UnixStream::pair()?;
         socket.set_nonblocking(true)?;
         let socket = tokio::net::UnixStream::from_std(socket)?;
@@ -80,7 +82,7 @@ impl Launcher {
         };
         let process = match self {
             Launcher::Process { program, arguments } => {
-                Some(Process::spawn(program, arguments, childs_socket, report)?)
+                Some(Process::spawn(program, arguments, childs_socket, patience, report).await?)
             }
             Launcher::Thread(main) => {
                 spawn_thread(*main, childs_socket, report)?;

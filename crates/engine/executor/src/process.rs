@@ -11,6 +11,7 @@
 
 use std::{
     ffi::OsString,
+    fs,
     io::{self, Read},
     os::{
         fd::OwnedFd,
@@ -21,7 +22,7 @@ use std::{
     },
     path::Path,
     process::{Child, ChildStderr, Command, ExitStatus, Stdio},
-    sync::{Arc, Mutex, mpsc},
+    sync::{Arc, Mutex, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -32,7 +33,10 @@ use rustix::{
     process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
 };
 
-use tokio::sync::Notify;
+use tokio::{
+    sync::{Notify, oneshot},
+    time::timeout,
+};
 
 use crate::{Exit, Usage, lock, usage::Meter};
 
@@ -72,12 +76,44 @@ struct State {
     last_active: Instant,
 }
 
+/// A child whose program has not begun. Its supervisor is blocked and does not know its ID yet.
+#[derive(Debug)]
+struct Start {
+    /// The ID of that thread.
+    supervisor: Arc<OnceLock<Pid>>,
+    outcome: oneshot::Receiver<io::Result<Arc<Process>>>,
+}
+
+impl Start {
+    async fn outcome_within(&mut self, limit: Duration) -> Option<io::Result<Arc<Process>>> {
+        let outcome = timeout(limit, &mut self.outcome).await.ok()?;
+        Some(outcome.unwrap_or_else(|error| Err(io::Error::other(error))))
+    }
+
+    /// The child must die, since it has a copy of each of the front's descriptors.
+    async fn abandon(mut self) {
+        loop {
+            match self.outcome_within(LONGEST_SLEEP).await {
+                Some(outcome) => return outcome.iter().for_each(|process| process.kill()),
+                None => self.child().into_iter().for_each(|id| _ = kill_process(id, Signal::KILL)),
+            }
+        }
+    }
+
+    fn child(&self) -> Option<Pid> {
+        let thread = self.supervisor.get()?.as_raw_pid();
+        let children = fs::read_to_string(format!("/proc/self/task/{thread}/children")).ok()?;
+        Pid::from_raw(children.trim().parse().ok()?)
+    }
+}
+
 impl Process {
     /// `report` is called once the process has been reaped.
-    pub(crate) fn spawn(
+    pub(crate) async fn spawn(
         program: &Path,
         arguments: &[OsString],
         socket: UnixStream,
+        patience: Duration,
         report: impl FnOnce(Exit) + Send + 'static,
     ) -> io::Result<Arc<Process>> {
         // With no `pre_exec` this is a `posix_spawn`, which copies none of the front's page tables.
@@ -85,16 +121,24 @@ impl Process {
         let mut command = Command::new(program);
         command.arg0("contrail-executor").args(arguments).env_clear().process_group(0);
         command.stdin(OwnedFd::from(socket)).stdout(Stdio::null()).stderr(Stdio::piped());
-        let (started, start) = mpsc::channel();
-        let supervisor = move || match Process::start(command) {
-            Ok((process, child)) => {
-                _ = started.send(Ok(Arc::clone(&process)));
-                report(process.supervise(child));
+        let (started, outcome) = oneshot::channel();
+        let mut start = Start { supervisor: Arc::default(), outcome };
+        let own_id = Arc::clone(&start.supervisor);
+        let supervisor = move || {
+            own_id.get_or_init(rustix::thread::gettid);
+            match Process::start(command) {
+                Ok((process, child)) => {
+                    _ = started.send(Ok(Arc::clone(&process)));
+                    report(process.supervise(child));
+                }
+                Err(error) => _ = started.send(Err(error)),
             }
-            Err(error) => _ = started.send(Err(error)),
         };
         thread::Builder::new().name("supervisor".into()).spawn(supervisor)?;
-        start.recv().map_err(io::Error::other)?
+        start.outcome_within(patience).await.unwrap_or_else(|| {
+            tokio::spawn(start.abandon());
+            Err(io::ErrorKind::TimedOut.into())
+        })
     }
 
     fn start(mut command: Command) -> io::Result<(Arc<Process>, Child)> {

@@ -2,8 +2,10 @@
 
 use std::{
     fs::{self, File},
-    io::{BufRead, BufReader, Write},
-    os::unix::fs::FileExt,
+    io::{self, BufRead, BufReader, Write},
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    path::Path,
+    pin::pin,
     process::{Command, Stdio},
     time::Duration,
 };
@@ -13,11 +15,13 @@ use contrail_executor::{Channel, Executor, Exit, Frame, Launcher, is_resident, m
 use tokio::time::{sleep, timeout};
 
 const PROBE: &str = env!("CARGO_BIN_EXE_executor-probe");
+/// Only a test that is going to fail waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
 const MIB: u64 = 1 << 20;
 
-fn probe() -> Executor {
+async fn probe() -> Executor {
     let arguments = vec![std::process::id().to_string().into()];
-    Launcher::Process { program: PROBE.into(), arguments }.spawn().unwrap()
+    Launcher::Process { program: PROBE.into(), arguments }.spawn(PATIENCE).await.unwrap()
 }
 
 fn echo(channel: Channel) {
@@ -46,7 +50,7 @@ async fn eventually(what: &str, holds: impl Fn() -> bool) {
             sleep(Duration::from_millis(5)).await;
         }
     };
-    timeout(Duration::from_secs(60), wait).await.expect(what);
+    timeout(PATIENCE, wait).await.expect(what);
 }
 
 /// The fields of `/proc/ID/stat` from the state on, or none if the process has gone.
@@ -64,7 +68,7 @@ async fn frames_of_any_size_arrive_in_order_with_their_files_though_receiving_is
         Frame { bytes: bytes.collect(), file }
     };
     let lens = [0, 1, 2, 3, 5, 300_000, 7, 20_000_001, 8, 9];
-    for executor in [probe(), Launcher::Thread(echo).spawn().unwrap()] {
+    for executor in [probe().await, Launcher::Thread(echo).spawn(PATIENCE).await.unwrap()] {
         let send = async {
             for len in lens {
                 executor.send(frame(len)).await.unwrap();
@@ -90,7 +94,7 @@ async fn frames_of_any_size_arrive_in_order_with_their_files_though_receiving_is
 #[tokio::test]
 async fn an_executor_has_no_keys_no_network_and_no_files_but_can_work() {
     assert_eq!(contrail_executor::sandbox_status(), Ok(()));
-    let (executor, file) = (probe(), tempfile::tempfile().unwrap());
+    let (executor, file) = (probe().await, tempfile::tempfile().unwrap());
     assert_eq!(ask(&executor, "escape", None).await, Ok("".into()));
     assert_eq!(ask(&executor, "environment", None).await, Ok("0".into()));
     assert_eq!(ask(&executor, "work", Some(&file)).await, Ok("done".into()));
@@ -99,7 +103,7 @@ async fn an_executor_has_no_keys_no_network_and_no_files_but_can_work() {
 
 #[tokio::test]
 async fn an_executor_yields_to_the_front_and_is_out_of_the_terminals_reach() {
-    let executor = probe();
+    let executor = probe().await;
     ask(&executor, "echo", None).await.unwrap();
     let id = executor.process_id().unwrap();
     assert_eq!(fs::read_to_string(format!("/proc/{id}/oom_score_adj")).unwrap(), "1000\n");
@@ -112,24 +116,31 @@ async fn an_executor_yields_to_the_front_and_is_out_of_the_terminals_reach() {
 #[tokio::test]
 async fn each_way_of_ending_is_told_apart() {
     for (command, reason) in [("panic", "as ordered"), ("fault", "SIGSEGV")] {
-        let exit = ask(&probe(), command, None).await.unwrap_err();
+        let exit = ask(&probe().await, command, None).await.unwrap_err();
         assert!(matches!(&exit, Exit::Crashed(text) if text.contains(reason)), "{exit:?}");
     }
-    assert_eq!(ask(&probe(), "reserve 1000000000000", None).await, Err(Exit::OutOfMemory));
-    let exit = ask(&Launcher::Thread(echo).spawn().unwrap(), "panic", None).await.unwrap_err();
+    assert_eq!(ask(&probe().await, "reserve 1000000000000", None).await, Err(Exit::OutOfMemory));
+    let exit = ask(&Launcher::Thread(echo).spawn(PATIENCE).await.unwrap(), "panic", None)
+        .await
+        .unwrap_err();
     assert!(matches!(&exit, Exit::Crashed(text) if text.contains("as ordered")), "{exit:?}");
-    for executor in [probe(), Launcher::Thread(echo).spawn().unwrap()] {
+    for executor in [probe().await, Launcher::Thread(echo).spawn(PATIENCE).await.unwrap()] {
         executor.kill();
         assert!(executor.receive().await.is_none());
         assert_eq!(executor.exit().await, Exit::Killed);
         assert!(executor.send(Frame::default()).await.is_err());
     }
-    assert!(Launcher::Process { program: "/absent".into(), arguments: vec![] }.spawn().is_err());
+    assert!(
+        Launcher::Process { program: "/absent".into(), arguments: vec![] }
+            .spawn(PATIENCE)
+            .await
+            .is_err()
+    );
 }
 
 #[tokio::test]
 async fn a_suspended_executor_uses_no_cpu_and_a_dropped_one_is_reaped() {
-    let executor = probe();
+    let executor = probe().await;
     let id = executor.process_id().unwrap();
     order(&executor, "spin", None).await;
     eventually("it runs", || executor.usage().cpu > Duration::from_millis(20)).await;
@@ -144,6 +155,41 @@ async fn a_suspended_executor_uses_no_cpu_and_a_dropped_one_is_reaped() {
     executor.suspend();
     drop(executor);
     eventually("it is reaped", || status(id).is_empty()).await;
+}
+
+/// Whoever opens or starts `path` stands still, for 45 s, while the result is open.
+#[expect(unsafe_code, reason = "no crate that we use takes a lease on a file")]
+fn hold_up_users_of(path: &Path) -> File {
+    let file = File::open(path).unwrap();
+    // SAFETY: the calls take only numbers. With no owner, nobody is signalled to give the lease up.
+    let control = |command, value: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
+    assert_eq!(control(libc::F_SETLEASE, libc::F_WRLCK), 0, "{}", io::Error::last_os_error());
+    assert_eq!(control(libc::F_SETOWN, 0), 0);
+    file
+}
+
+/// Until its program begins, a child has a copy of each of the front's descriptors.
+#[tokio::test]
+async fn a_process_that_stands_still_before_its_program_begins_holds_up_nothing_and_is_killed() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = folder.path().join("program");
+    // By another process, so that no child of this one has the file open.
+    assert!(Command::new("cp").arg("/bin/true").arg(&program).status().unwrap().success());
+    let _lease = hold_up_users_of(&program);
+    let (kept, closed) = tokio::net::UnixStream::pair().unwrap();
+
+    let launcher = Launcher::Process { program, arguments: vec![] };
+    let mut start = pin!(launcher.spawn(Duration::from_secs(1)));
+    tokio::select! {
+        biased;
+        _ = &mut start => panic!("the start has blocked the runtime"),
+        () = std::future::ready(()) => {}
+    }
+    assert_eq!(start.await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+
+    drop(closed);
+    let lets_go = timeout(Duration::from_secs(30), kept.readable()).await;
+    lets_go.expect("the child still has the other end").unwrap();
 }
 
 #[tokio::test]
@@ -165,7 +211,7 @@ async fn an_executor_starts_from_a_deleted_program_inherits_nothing_and_dies_wit
 
 #[tokio::test]
 async fn only_private_memory_that_is_touched_counts_against_the_limit() {
-    let (executor, file) = (probe(), tempfile::tempfile().unwrap());
+    let (executor, file) = (probe().await, tempfile::tempfile().unwrap());
     file.set_len(128 * MIB).unwrap();
     executor.set_memory_limit(64 * MIB);
     for command in ["tune 64", "reserve 1000", "read", "hold 56", "release", "hold 56"] {
@@ -192,7 +238,7 @@ async fn only_private_memory_that_is_touched_counts_against_the_limit() {
 async fn an_executor_that_floods_its_memory_is_stopped_near_the_limit() {
     const LIMIT_MIB: u64 = 256;
     for command in ["flood 1 small", "flood 1 huge", "flood 8 small"] {
-        let (executor, file) = (probe(), tempfile::tempfile().unwrap());
+        let (executor, file) = (probe().await, tempfile::tempfile().unwrap());
         executor.set_memory_limit(LIMIT_MIB * MIB);
         tokio::select! {
             reply = ask(&executor, command, Some(&file)) => panic!("{command}: {reply:?}"),

@@ -140,7 +140,8 @@ fn front() {
     std::fs::remove_file(std::env::current_exe().unwrap()).unwrap();
     let _inheritable = rustix::io::dup(io::stdout()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let spawn = || runtime.block_on(async { Launcher::this_program(["0"]).spawn().unwrap() });
+    let launcher = Launcher::this_program(["0"]);
+    let spawn = || runtime.block_on(launcher.spawn(std::time::Duration::from_secs(60))).unwrap();
     let executor = thread::scope(|scope| scope.spawn(spawn).join().unwrap());
     runtime.block_on(async {
         for command in ["descriptors", "spin"] {
