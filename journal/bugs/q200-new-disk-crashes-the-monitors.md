@@ -12,6 +12,8 @@ The fix of L51 made this likely: it marks the dead down at once, and has the new
 **Tests** (`new_disks.rs`). `the_monitors_survive_an_empty_disk_that_comes_while_all_daemons_are_down` and `and_one_that_waits_to_join_while_the_last_daemon_is_marked_down` force the two orders.
 `and_several_that_have_a_place_and_have_never_joined` is for what an earlier version may have left.
 
+A cluster that was caught in the crashes recovers once it is started with this version (tried).
+
 **Cost.** One more map for each new disk.
 
 **Ways that were not taken** (reasoned). Marking the new daemon out also hides it from the check. But a command that arrives late would leave a daemon out that has joined meanwhile.
