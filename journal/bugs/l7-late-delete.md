@@ -15,6 +15,24 @@ either.
 
 **Cost.** One more request for each change, which a node of 0.1.0 does not know.
 
-**Still open.** A request with only an ID or a name still works, and means the claim that fits
-when it arrives: no server can tell a late one from a new one.
-Only refusing all such requests would mend it, which would break the clients that send them. `identity.rs` `a_late_deletion_that_names_no_claim_takes_no_newer_upload` is expected to fail.
+## Requests that name no claim
+
+A late copy has the bytes of a new request, but not its connection. TLS lets a client send only after the node has accepted the connection, and the client sent the copy before it had an answer to another.
+So etcd notes when each such request was last served, and on which connection (`repeats.rs`). If that was on another, and after this one was accepted, the request may change only the claim and version that the other found.
+Otherwise it is 503, and the node closes the connection. A sender that still waits repeats it, as after any 503; a copy that was given up has nobody to do that.
+
+The claim is chosen before the note is read, and then only that version is changed. So it also holds for a node that stands still in the middle. A deletion leaves the note in whatever words it was asked for.
+
+**Tests.** `repeats.rs`; `greedy_users.rs` `nor_does_one_that_names_no_claim`.
+
+**Cost.** Up to four more requests to etcd for such a change, and up to 1,024 notes for each user. One 503 for a client that sends the same change on several lasting connections.
+The two times are from two nodes' clocks, which must agree to within the client's wait before its repeat. A note that etcd loses protects nothing.
+
+**Other ways.** Refusing every such request after an earlier deletion would refuse whoever uploads and deletes one run twice. Comparing the connection's age with the claim's would refuse whoever connects, uploads and then shares.
+etcd's revision would need no clocks, but only if each connection waited for a read of it before its handshake.
+
+## What no server can tell
+
+Take two histories. In one, a user deletes, uploads again, and deletes again on a new connection. In the other the user deletes and uploads again, and a proxy that ends TLS opens a new connection only then, for a copy of the first deletion that it has held.
+The nodes get the same bytes at the same times, and the proxy answers whatever they ask as a client would. So they do the same in both: they delete the upload, or refuse a documented request for good. Only the sender can say which claim it meant.
+`identity.rs` `a_late_deletion_that_names_no_claim_takes_no_newer_upload` is the second history, and is expected to fail.

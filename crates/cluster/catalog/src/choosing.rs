@@ -5,7 +5,7 @@
 
 use contrail_recording::RecordingId;
 
-use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, UploadId, User};
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, Sender, UploadId, User};
 
 /// Which claim on a recording is meant. With neither `claim` nor `name`, it is the user's only one.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +15,8 @@ pub struct Choice {
     pub name: Option<String>,
     /// If the label has another version by now, nothing is changed.
     pub version: Option<u64>,
+    /// `None` for a caller that is no remote client, and so cannot be late.
+    pub sender: Option<Sender>,
 }
 
 impl Catalog {
@@ -64,7 +66,11 @@ impl Catalog {
 impl Choice {
     /// Means this claim as it is now, and nothing that comes after it.
     pub fn exactly(entry: &Entry) -> Choice {
-        Choice { claim: Some(entry.folder), name: None, version: Some(entry.label.version) }
+        Choice {
+            claim: Some(entry.folder),
+            version: Some(entry.label.version),
+            ..Choice::default()
+        }
     }
 
     pub(crate) fn check_version(&self, label: &Label) -> Result<(), Error> {

@@ -10,6 +10,7 @@ use contrail_etcd::{Compare, KeyValue, PutOptions, TxnOp};
 use contrail_recording::RecordingId;
 use object_store::{ObjectStoreExt, PutPayload};
 
+use crate::repeats::{Wish, note_other_words};
 use crate::state::{
     Folder, KEPT, Seen, Stage, deletion_key, kept_key, length_key, pins_key, present, unpinned,
 };
@@ -35,12 +36,21 @@ impl Catalog {
         if let Some(name) = choice.claim {
             self.recover(name, id).await?;
         }
-        let name = match self.choose(id, &choice, user).await {
+        let delete = async |name, choice| self.delete_folder(name, (id, &choice), user).await;
+        match self.change_chosen((id, &choice), user, Wish::Deletion, delete).await {
             Err(error @ (Error::UnknownRecording(_) | Error::NoClaim(_))) => {
-                return self.bury_doomed(id, &choice, user).await?.then_some(()).ok_or(error);
+                self.bury_doomed(id, &choice, user).await?.then_some(()).ok_or(error)
             }
-            chosen => chosen?.folder,
-        };
+            outcome => outcome,
+        }
+    }
+
+    async fn delete_folder(
+        &self,
+        name: UploadId,
+        (id, choice): (RecordingId, &Choice),
+        user: &User,
+    ) -> Result<(), Error> {
         for _ in 0..ATTEMPTS_MAX {
             let folder = self.folder(name).await?;
             if let Some(folder) = folder.filter(|folder| folder.value.stage != Stage::Doomed) {
@@ -48,7 +58,10 @@ impl Catalog {
                 choice.check_version(&entry.label)?;
                 let conditions = self.prepare_removal(&entry, &folder, Some(user)).await?;
                 let mut changes = folder.doom(name);
-                changes.push(self.note_deletion(id, user).await?);
+                let lease = self.etcd.grant(DELETION_REMEMBERED_FOR).await?;
+                let lease = PutOptions::new().with_lease(lease.0);
+                changes.extend(note_other_words((id, choice), user, &entry, &lease));
+                changes.push(TxnOp::put(deletion_key(id, &user.name), "", Some(lease)));
                 if !self.change(conditions, changes).await? {
                     continue;
                 }
@@ -74,11 +87,6 @@ impl Catalog {
             Some(name) => self.has_tombstone(name).await,
             None => Ok(false),
         }
-    }
-
-    async fn note_deletion(&self, id: RecordingId, user: &User) -> Result<TxnOp, Error> {
-        let lease = PutOptions::new().with_lease(self.etcd.grant(DELETION_REMEMBERED_FOR).await?.0);
-        Ok(TxnOp::put(deletion_key(id, &user.name), "", Some(lease)))
     }
 
     /// Enters a claim again if etcd has lost it, or this length of it.

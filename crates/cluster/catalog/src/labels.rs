@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use contrail_etcd::TxnOp;
 use contrail_recording::RecordingId;
 use object_store::ObjectStoreExt;
+use serde::Serialize;
 
+use crate::repeats::Wish;
 use crate::state::{Folder, Seen, Stage, absent, encode, name_key, number_after, put};
 use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, Label, UploadId, User, layout};
 
@@ -14,7 +16,7 @@ const TAGS_MAX: usize = 16;
 const TAG_KEY_BYTES_MAX: usize = 64;
 
 /// What is left out stays as it is.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct LabelChange {
     pub name: Option<String>,
     /// A tag with no value is removed.
@@ -73,19 +75,24 @@ impl Catalog {
         change: &LabelChange,
     ) -> Result<Entry, Error> {
         let choice = choice.into();
-        let entry = match self.choose(id, &choice, user).await {
+        let relabel = async |folder, choice| {
+            self.relabel(folder, &choice, user, |label| change.apply(label)).await
+        };
+        let changed = match self
+            .change_chosen((id, &choice), user, Wish::Label(change), relabel)
+            .await
+        {
             // A repeat finds the claim under its new name, with nothing left to change.
             Err(Error::UnknownRecording(_)) if choice.claim.is_none() && change.name.is_some() => {
                 let entry = self.choose(id, &change.name.as_deref().into(), user).await?;
                 if change.apply(&entry.label)? != entry.label {
                     return Err(Error::UnknownRecording(id));
                 }
-                return self.secure(entry).await?.ok_or(Error::UnknownRecording(id));
+                self.secure(entry).await?
             }
-            chosen => chosen?,
+            changed => changed?,
         };
-        let changed = self.relabel(entry.folder, &choice, user, |label| change.apply(label));
-        changed.await?.ok_or(Error::UnknownRecording(id))
+        changed.ok_or(Error::UnknownRecording(id))
     }
 
     /// Replaces the readers of one claim. Once this returns, no rebuild brings the old ones back.
@@ -97,9 +104,10 @@ impl Catalog {
         readers: Vec<String>,
     ) -> Result<Entry, Error> {
         let choice = choice.into();
-        let folder = self.choose(id, &choice, user).await?.folder;
         let share = |label: &Label| Ok(Label { readers: Some(readers.clone()), ..label.clone() });
-        self.relabel(folder, &choice, user, share).await?.ok_or(Error::UnknownRecording(id))
+        let relabel = async |folder, choice| self.relabel(folder, &choice, user, share).await;
+        let changed = self.change_chosen((id, &choice), user, Wish::Readers(&readers), relabel);
+        changed.await?.ok_or(Error::UnknownRecording(id))
     }
 
     /// For a new upload that turns out to be a saved claim. The claim gets the upload's tags and a

@@ -11,10 +11,12 @@ use contrail_recording::{ChunkHash, Message, Messages, Options, RecordingId, rec
 use contrail_testkit::{echo_elf, glutton_elf, padded_echo_elf};
 use object_store::{ObjectStoreExt, memory::InMemory};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
+use reqwest::StatusCode;
 use tokio::task::block_in_place;
 
 use crate::api::code;
 use crate::harness::{ECHO_MESSAGE_BYTES, PROGRAM, Site, assert_answer, echo, ended, eventually};
+use crate::strangers::trusting;
 
 /// A user who does ordinary work while another misbehaves.
 struct Bystander {
@@ -150,6 +152,31 @@ async fn a_late_deletion_takes_no_new_upload() {
         entries.filter_map(|it| Some(it.action.request.strip_prefix("DELETE ")?.to_owned()));
     _ = delete(&ann, &paths.next().unwrap()).await;
     assert_answers(&ann, id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_names_no_claim() {
+    // The first connection is not closed for being idle, however slow the machine is.
+    let site =
+        Site::with_settings(2, |settings| settings.limits.client_timeout_seconds = 86_400).await;
+    let (secret, run) = (site.token_for("ann").await.secret, echo_of_noise(1, 3));
+    let (ann, url) = (site.through_as(1, &secret), &site.settings_for(0).nodes[0]);
+    let id = upload(&ann, &run, "day").await.unwrap();
+    let (slow_path, path) =
+        (trusting(&site).pool_idle_timeout(None).build().unwrap(), format!("/v1/recordings/{id}"));
+    let send = async |method| {
+        let request = slow_path.request(method, format!("{url}{path}")).bearer_auth(&secret);
+        request.send().await.unwrap().status()
+    };
+    assert_eq!(send(Method::GET).await, StatusCode::OK);
+    delete(&ann, &path).await.unwrap();
+    upload(&ann, &run, "day").await.unwrap();
+
+    // What was sent first, on the connection that was open then, arrives only now.
+    let status = send(Method::DELETE).await;
+    assert_answers(&ann, id).await;
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
+    delete(&site.through_as(0, &secret), &path).await.unwrap();
 }
 
 async fn delete(client: &Client, path: &str) -> Result<(), Error> {

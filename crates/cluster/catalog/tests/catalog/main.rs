@@ -12,6 +12,7 @@ mod memory;
 mod mending;
 mod quota;
 mod races;
+mod repeats;
 mod rollback;
 mod space;
 mod tails;

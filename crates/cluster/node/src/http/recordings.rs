@@ -13,13 +13,15 @@ use contrail_api::{
     ApiError, Big, ClaimChange, ClaimChoice, ErrorCode, Heartbeat, NewUpload, QueryState, Readers,
     Rebuild, RecordingFilter, RecordingList, RunFacts, SavedRecording, Upload,
 };
-use contrail_catalog::{Choice, Entry, Error, Label, LabelChange, Length, User};
+use contrail_catalog::{Entry, Error, Label, LabelChange, Length, User};
 use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
 use utoipa_axum::routes;
 
 use super::admission::Allowance;
 use super::audit::AuditNote;
-use super::extract::{Administrator, Caller, JsonBody, Parameters, Path, RawBody, malformed};
+use super::extract::{
+    Administrator, Caller, ChosenClaim, JsonBody, Parameters, Path, RawBody, malformed,
+};
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 use crate::access::{FIRST_CHECK_PATIENCE, RECHECK_PATIENCE, Subject, adds_readers, check_readers};
@@ -150,9 +152,9 @@ async fn choose_claim(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Path(id): Path<String>,
-    Parameters(choice): Parameters<ClaimChoice>,
+    ChosenClaim(choice): ChosenClaim,
 ) -> Result<Json<SavedRecording>, ApiError> {
-    let (id, choice) = (parse("recording ID", &id)?, parse_choice(choice)?);
+    let id = parse("recording ID", &id)?;
     let entry = node.storage.catalog.choose(id, &choice, &user(caller)).await.map_err(refusal)?;
     Ok(Json(node.access.show(entry)))
 }
@@ -166,12 +168,12 @@ async fn change_recording(
     caller: Caller,
     Extension(audit): Extension<AuditNote>,
     Path(id): Path<String>,
-    Parameters(choice): Parameters<ClaimChoice>,
+    ChosenClaim(choice): ChosenClaim,
     JsonBody(ClaimChange { name, labels, held }): JsonBody<ClaimChange>,
 ) -> Result<Json<SavedRecording>, ApiError> {
     let (recording, user) = (parse("recording ID", &id)?, user(caller));
     let change = LabelChange { name, tags: labels, is_held: held };
-    let entry = node.storage.catalog.change_label(recording, parse_choice(choice)?, &user, &change);
+    let entry = node.storage.catalog.change_label(recording, choice, &user, &change);
     let entry = entry.await.map_err(refusal)?;
     let Label { name, is_held, .. } = &entry.label;
     audit.amend(|action| action.detail = Some(format!("name: {name}, held: {is_held}")));
@@ -198,10 +200,10 @@ async fn delete_recording(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Path(id): Path<String>,
-    Parameters(choice): Parameters<ClaimChoice>,
+    ChosenClaim(choice): ChosenClaim,
 ) -> Result<StatusCode, ApiError> {
     let (token, user) = (caller.0.clone(), user(caller));
-    let (recording, choice) = (parse("recording ID", &id)?, parse_choice(choice)?);
+    let recording = parse("recording ID", &id)?;
     let mut outcome = node.storage.catalog.delete(recording, choice.clone(), &user).await;
     // The caller may have read that query's answer to its end while it was still being stored.
     if let Err(contrail_catalog::Error::InUse { query, .. }) = &outcome
@@ -243,11 +245,11 @@ async fn set_readers(
     caller: Caller,
     Extension(audit): Extension<AuditNote>,
     Path(id): Path<String>,
-    Parameters(choice): Parameters<ClaimChoice>,
+    ChosenClaim(choice): ChosenClaim,
     JsonBody(Readers { readers }): JsonBody<Readers>,
 ) -> Result<Json<RecordingList>, ApiError> {
     check_readers(&readers)?;
-    let (id, choice, user) = (parse("recording ID", &id)?, parse_choice(choice)?, user(caller));
+    let (id, user) = (parse("recording ID", &id)?, user(caller));
     let mut is_worth_logging = true;
     if let Some(over_budget) = audit.over_budget.clone() {
         let claim = node.storage.catalog.choose(id, &choice, &user).await.map_err(refusal)?;
@@ -331,6 +333,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         Error::NotDurable(_)
         | Error::Reclaiming
         | Error::Unconfirmed
+        | Error::MayBeLate
         | Error::Contended
         | Error::Etcd(_)
         | Error::Store(_) => ErrorCode::Unavailable,
@@ -341,10 +344,6 @@ pub(crate) fn refusal(error: Error) -> ApiError {
 
 pub(super) fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Result<T, ApiError> {
     text.parse().map_err(|error| malformed(format!("the {what}: {error}")))
-}
-
-fn parse_choice(ClaimChoice { claim, version, name }: ClaimChoice) -> Result<Choice, ApiError> {
-    Ok(Choice { claim: claim.map(|claim| parse("claim", &claim)).transpose()?, version, name })
 }
 
 fn user(Caller(token): Caller) -> User {
