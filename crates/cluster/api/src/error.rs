@@ -54,6 +54,8 @@ pub enum ErrorCode {
     Unavailable,
     /// The recording is damaged, or its replay diverges.
     BadRecording,
+    /// The store has lost or damaged an earlier chunk of a growing run. The rest of the length is kept.
+    DamagedRun,
     /// The query needs more memory than a worker may use.
     // A query that an earlier release saved may have ended with the other name.
     #[serde(alias = "answer_too_large")]
@@ -95,7 +97,7 @@ impl ErrorCode {
             | ClaimChanged => StatusCode::CONFLICT,
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-            BadRecording | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
+            BadRecording | DamagedRun | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
             StoreFull => StatusCode::INSUFFICIENT_STORAGE,
             AnswerLost => StatusCode::GONE,
             Crashed | StoreFailed | Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -111,6 +113,7 @@ impl ErrorCode {
                     self,
                     Busy | RecordingInUse
                         | ClaimChanged
+                        | DamagedRun
                         | Unauthenticated
                         | Forbidden
                         | Cancelled

@@ -91,7 +91,7 @@ impl Catalog {
     }
 
     /// Whether each of the first chunks is sound, for as many as there is time, and at least one.
-    async fn take_step(
+    pub(crate) async fn take_step(
         &self,
         folder: UploadId,
         copy: Option<UploadId>,
@@ -138,6 +138,12 @@ impl Catalog {
             self.store.put(target, chunk.into()).await?;
         }
         Ok(())
+    }
+
+    /// Whether a read would find the chunk sound, be it only as the second copy of a tail.
+    pub(crate) async fn can_serve(&self, folder: UploadId, hash: ChunkHash) -> Result<bool, Error> {
+        let _permit = READS.acquire().await.expect("it is never closed");
+        Ok(self.chunk_in(folder, hash).await?.is_some_and(|chunk| ChunkHash::of(&chunk) == hash))
     }
 
     async fn sound_chunk(&self, folder: UploadId, hash: ChunkHash) -> Result<Option<Bytes>, Error> {

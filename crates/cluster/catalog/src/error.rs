@@ -31,6 +31,12 @@ pub enum Error {
     Incomplete { missing: Vec<ChunkHash>, total: usize },
     #[error("the store's copy of chunk {object} of recording {recording} does not match its hash")]
     Damaged { recording: RecordingId, object: ChunkHash },
+    #[error(
+        "the store has lost or damaged {}, which is an earlier chunk of this run. All else is kept \
+         under the run's name; upload a copy that has the chunk under that name to mend it",
+        upload.chunk(*chunk)
+    )]
+    DamagedRun { upload: UploadId, chunk: ChunkHash },
     #[error("this belongs to {0}; only that user or an administrator may change it")]
     NotOwner(String),
     #[error("you have no claim on recording {0}")]

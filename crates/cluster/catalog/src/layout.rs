@@ -5,6 +5,7 @@
 //! recordings/UPLOAD/label.json               its owner and first name, for a rebuild
 //! recordings/UPLOAD/growing/COUNT-RECORDING  the newest manifest of a run that has not ended
 //! recordings/UPLOAD/lengths/RECORDING        how to make an earlier manifest from a later one
+//! recordings/UPLOAD/checked                  how far a growing run's chunks have been read back
 //! recordings/UPLOAD/has-tails                notice that some chunks belong to an earlier length alone
 //! recordings/UPLOAD/tails/chunks/HASH        a second copy of each of those
 //! recordings/UPLOAD/tails/RECORDING          which of them that length has
@@ -28,7 +29,7 @@ pub(crate) const FOLDERS: &str = "recordings";
 pub(crate) const TOMBSTONES: &str = "deleted";
 pub(crate) const LABELS: &str = "labels";
 pub(crate) const RENEWAL_PREFIX: &str = "renewed-";
-/// Is written only to see that writing works.
+/// Is written only to see that writing works, or what the store's clock says.
 pub(crate) const WRITE_PROBE: &str = "probe/write";
 pub(crate) const DERIVED: &str = "derived";
 
@@ -73,6 +74,10 @@ impl UploadId {
 
     pub(crate) fn length(self, id: RecordingId) -> Path {
         format!("{FOLDERS}/{self}/lengths/{id}").into()
+    }
+
+    pub(crate) fn checked(self) -> Path {
+        format!("{FOLDERS}/{self}/checked").into()
     }
 
     pub(crate) fn tails_notice(self) -> Path {

@@ -56,6 +56,7 @@ mod layout;
 mod listing;
 mod quota;
 mod reading;
+mod rechecking;
 mod reconciling;
 mod repeats;
 mod retention;

@@ -13,7 +13,7 @@ use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId, layout};
 
 /// How many names of a folder's chunks one request holds. A recording of 100 GB has about 25,000.
-const CHUNK_NAMES_MAX: usize = 1 << 15;
+pub(crate) const CHUNK_NAMES_MAX: usize = 1 << 15;
 
 impl Catalog {
     pub(crate) async fn first_chunks_in(&self, folder: UploadId) -> Result<Vec<ChunkHash>, Error> {
@@ -25,22 +25,21 @@ impl Catalog {
     pub(crate) async fn check_listed(
         &self,
         folder: UploadId,
-        Contents { chunks, .. }: &Contents,
+        contents: &Contents,
     ) -> Result<Vec<ChunkHash>, Error> {
-        let (mut is_listed, mut unnamed) = (vec![false; chunks.len()], Vec::new());
+        let (mut is_listed, mut unnamed) = (vec![false; contents.chunks.len()], Vec::new());
         let mut listed = std::pin::pin!(self.names_under(folder.chunks()));
         while let Some(hash) = listed.try_next().await? {
-            match chunks.binary_search_by_key(&hash, |chunk| chunk.hash) {
-                Ok(place) => is_listed[place] = true,
-                Err(_) if unnamed.len() < CHUNK_NAMES_MAX => unnamed.push(hash),
-                Err(_) => {}
+            match contents.place_of(hash) {
+                Some(place) => is_listed[place] = true,
+                None if unnamed.len() < CHUNK_NAMES_MAX => unnamed.push(hash),
+                None => {}
             }
         }
-        let missing = chunks.iter().zip(is_listed).filter(|(_, is_listed)| !is_listed);
-        let missing = Vec::from_iter(missing.map(|(chunk, _)| chunk.hash));
+        let missing = contents.chunks_unless(is_listed);
         match missing.is_empty() {
             true => Ok(unnamed),
-            false => Err(Error::Incomplete { missing, total: chunks.len() }),
+            false => Err(Error::Incomplete { missing, total: contents.chunks.len() }),
         }
     }
 

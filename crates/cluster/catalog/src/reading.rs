@@ -107,7 +107,11 @@ impl Catalog {
     }
 
     /// It may be damaged. A tail's chunk has a second copy.
-    async fn chunk_in(&self, folder: UploadId, hash: ChunkHash) -> Result<Option<Bytes>, Error> {
+    pub(crate) async fn chunk_in(
+        &self,
+        folder: UploadId,
+        hash: ChunkHash,
+    ) -> Result<Option<Bytes>, Error> {
         match self.read(&folder.chunk(hash)).await? {
             Some(bytes) if ChunkHash::of(&bytes) == hash => Ok(Some(bytes)),
             damaged => Ok(self.read(&folder.tail_chunk(hash)).await?.or(damaged)),

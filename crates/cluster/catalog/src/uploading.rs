@@ -151,6 +151,9 @@ impl Catalog {
     }
 
     /// Saves the recording, or a further length of it. Success is the acknowledgement, and a repeat gives the same answer.
+    ///
+    /// A length whose earlier chunks are damaged is not acknowledged, but is kept like any other: its
+    /// recorder has no copy of those, and all that follows would be lost.
     pub async fn finish(
         &self,
         upload: UploadId,
@@ -165,21 +168,25 @@ impl Catalog {
                 let purpose = Purpose::Upload { owner: folder.label.owner };
                 self.admit_write(&purpose, contents.bytes.len() as u64).await?;
             }
-            self.save(upload, user, &contents).await
+            let entry = self.save(upload, user, &contents).await?;
+            let soundness =
+                if folder.has_grown { self.recheck(upload, &contents).await } else { Ok(()) };
+            Ok((entry, soundness))
         };
-        let entry = match admit_and_save.await {
+        let (entry, soundness) = match admit_and_save.await {
             // If the user had saved an equal recording before, this upload may be dropped at any
             // step: by an earlier try of this request, or by a write to etcd whose reply was lost.
             Err(Error::UnknownUpload(_)) => {
                 let entry = self.claim_of(contents.id, &user.name, None).await?;
                 let entry = entry.ok_or(Error::UnknownUpload(upload))?;
                 self.mend(entry.folder, upload, &contents).await?;
-                entry
+                (entry, Ok(()))
             }
             outcome => outcome?,
         };
         self.forget_checks(upload).await?;
-        self.acknowledge(entry).await
+        let entry = self.acknowledge(entry).await?;
+        soundness.map(|()| entry)
     }
 
     /// The last step of every acknowledgement, be it the first, a repeat, or that of a second copy.
@@ -522,6 +529,16 @@ impl Contents {
             Ok(Contents { id: manifest.id(), chunks: manifest.chunks(), manifest, bytes })
         };
         tokio::task::spawn_blocking(parse).await.expect("parsing does not panic")
+    }
+
+    pub(crate) fn place_of(&self, hash: ChunkHash) -> Option<usize> {
+        self.chunks.binary_search_by_key(&hash, |chunk| chunk.hash).ok()
+    }
+
+    /// `is_left_out` has an entry for each place.
+    pub(crate) fn chunks_unless(&self, is_left_out: Vec<bool>) -> Vec<ChunkHash> {
+        let others = self.chunks.iter().zip(is_left_out).filter(|(_, is_left_out)| !is_left_out);
+        others.map(|(chunk, _)| chunk.hash).collect()
     }
 
     pub(crate) fn length(&self) -> Length {

@@ -308,7 +308,10 @@ impl WholeObjects for Remote {
                 tokio::time::sleep(CHECK_PAUSE).await;
                 outcome = self.lane().json(put).await;
             }
-            let acknowledgement = outcome.map_err(through_store)?;
+            let acknowledgement = outcome.map_err(|error| match error.code() {
+                Some(ErrorCode::DamagedRun) => contrail_recording::kept_with_damage(error),
+                _ => through_store(error),
+            })?;
             *saved.lock().expect("no holder panics") = Some(acknowledgement);
         } else {
             self.lane().exchange(put, Response::bytes).await.map_err(through_store)?;

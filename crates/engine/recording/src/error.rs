@@ -32,6 +32,9 @@ pub enum Error {
     UnlistedPages,
     #[error("the recording is damaged: {place} {problem}")]
     Damaged { place: String, problem: String },
+    /// The store has kept a length, but not acknowledged it, since an earlier chunk is lost or damaged.
+    #[error("{0}")]
+    KeptWithDamage(String),
     #[error("the replay diverged from the recording at instruction {at}: {problem}")]
     Diverged { at: InstructionCount, problem: String },
     #[error(transparent)]
@@ -65,7 +68,12 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         !matches!(
             self,
-            Error::Store { .. } | Error::Host(_) | Error::NoRoom | Error::Cancelled | Error::Full
+            Error::Store { .. }
+                | Error::KeptWithDamage(_)
+                | Error::Host(_)
+                | Error::NoRoom
+                | Error::Cancelled
+                | Error::Full
         )
     }
 

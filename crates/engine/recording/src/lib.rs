@@ -55,5 +55,6 @@ pub use storage::{InBulk, REQUESTS_TO_A_STORE, create_folder, existing_folder};
 pub use traffic::{
     Message, Messages, PipedTraffic, Traffic, TrafficError, TrafficReader, TrafficWriter,
 };
+pub use uploader::kept_with_damage;
 pub use verify::Check;
 pub use whole::WholeObjects;

@@ -49,6 +49,8 @@ pub type Listener = Box<dyn Fn(Notice<'_>) + Send + Sync>;
 pub enum Notice<'a> {
     /// The store has acknowledged this length of the run.
     Saved(&'a Manifest),
+    /// It has kept a length, but has lost or damaged an earlier chunk. The run goes on.
+    KeptWithDamage(&'a Error),
     /// A write has failed. The run goes on, and what it stores waits in memory.
     Retrying(&'a Error),
 }

@@ -72,6 +72,13 @@ pub(crate) struct Writer {
 #[derive(Clone)]
 pub(crate) struct Ticket(Shared<BoxFuture<'static, Result<Piece, Error>>>);
 
+/// What a store answers to a manifest that it keeps, though it has lost or damaged an earlier chunk.
+/// No repeat could mend that, so a continuous recorder goes on to its next length.
+pub fn kept_with_damage(reason: impl ToString) -> object_store::Error {
+    let source = Error::KeptWithDamage(reason.to_string()).into();
+    object_store::Error::Generic { store: "recording", source }
+}
+
 impl Uploader {
     pub(crate) fn new(storage: &Storage, listener: Option<Listener>) -> Uploader {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -174,6 +181,11 @@ impl Writer {
             }
             let written = self.storage.store.put(&name.as_str().into(), bytes.clone().into()).await;
             let Err(cause) = written else { return Ok(()) };
+            if let object_store::Error::Generic { source, .. } = &cause
+                && let Some(damage @ Error::KeptWithDamage(_)) = source.downcast_ref()
+            {
+                return Err(damage.clone());
+            }
             // Giving up ends the guest and loses the backlog, and the remedy may be hours away.
             if !self.is_waited_for() {
                 began = Instant::now();
@@ -199,7 +211,7 @@ impl Writer {
     }
 
     pub(crate) fn tell(&self, notice: Notice<'_>) {
-        if matches!(notice, Notice::Saved(_)) {
+        if matches!(notice, Notice::Saved(_) | Notice::KeptWithDamage(_)) {
             self.is_failing.store(false, Ordering::Relaxed);
         }
         self.listener.iter().for_each(|listener| listener(notice));

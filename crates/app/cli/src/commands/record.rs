@@ -222,6 +222,7 @@ fn announcer(bar: ProgressBar, on_saved: impl Fn() + Send + Sync + 'static) -> L
                 format!("Saved the first {instructions} as {}", manifest.id())
             }
             Notice::Saved(_) => return,
+            Notice::KeptWithDamage(error) => format!("Still recording, but {error}"),
             Notice::Retrying(error) => format!("Still recording, and trying again, but {error}"),
         };
         // A reader of the messages that has gone must not end the recording.

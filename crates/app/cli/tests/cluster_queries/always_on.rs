@@ -7,7 +7,9 @@ use contrail_launcher::{Role, host_names};
 use contrail_machine::{Channel, Time};
 use contrail_recording::{Message, TrafficWriter};
 use contrail_settings::{ClientSettings, NodeSettings, Secret};
+use contrail_store::Gateways;
 use contrail_testkit::echo_elf;
+use object_store::ObjectStoreExt;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::TcpStream;
@@ -67,6 +69,16 @@ impl Recorder {
                 .is_ok_and(|info: Value| info["output_bytes"] == self.echoed_bytes)
         };
         eventually("the run so far is saved", holds_all).await;
+    }
+
+    /// Waits for its next message that has `words`.
+    async fn says(&mut self, words: &str) -> String {
+        loop {
+            let line = within_limit(words, self.messages.next_line()).await.unwrap().unwrap();
+            if line.contains(words) {
+                return line;
+            }
+        }
     }
 
     async fn kill(&mut self) {
@@ -134,6 +146,36 @@ async fn every_acknowledged_length_outlives_its_recorder_and_answers_exactly() {
         site.ok(&format!("query {} --spec - --format canonical", id.trim()), "{}").await,
         echo(5).1
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recorder_is_told_of_a_damaged_chunk_and_loses_nothing_that_follows() {
+    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    let mut recorder = Recorder::start(&site, folder.path(), "--upload routing").await;
+    recorder.talk(2).await;
+    recorder.is_saved(&site, "routing").await;
+    let first = site.client.recordings().await.unwrap().remove(0);
+    let copy = folder.path().join("copy");
+    site.ok(&format!("download {} --out {}", first.id, copy.display()), "").await;
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    for chunk in std::fs::read_dir(copy.join("chunks")).unwrap().map(Result::unwrap) {
+        let path = format!("recordings/{}/chunks/{}", first.claim, chunk.file_name().display());
+        let zeros = vec![0; chunk.metadata().unwrap().len() as usize];
+        store.put(&path.into(), zeros.into()).await.unwrap();
+    }
+
+    let holds_all = async |bytes| {
+        site.client.recordings().await.unwrap().remove(0).facts.output_bytes.0 == bytes
+    };
+    for _ in 0..2 {
+        recorder.talk(1).await;
+        recorder.says("lost or damaged").await;
+        eventually("the run so far is kept", async || holds_all(recorder.echoed_bytes).await).await;
+    }
+    site.ok(&format!("upload {} --name routing", copy.display()), "").await;
+    recorder.talk(1).await;
+    let last = recorder.says("Saved the first").await;
+    site.ok(&format!("replay {}", last.rsplit(' ').next().unwrap()), "").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

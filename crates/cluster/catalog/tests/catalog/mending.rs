@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use contrail_catalog::{Catalog, Entry, Error, Shelf, UploadId};
 use contrail_store::ChunkCache;
-use contrail_testkit::open_bug;
 use object_store::ObjectStoreExt;
-use tokio::runtime::Runtime;
 
 use crate::fixture::{Fixture, Sample, named, user};
 
@@ -103,7 +101,7 @@ async fn reads_pass_over_a_damaged_copy_to_a_sound_one() {
     sample.assert_whole(catalog).await;
 }
 
-/// A recorder has no copy to mend it from, and a refusal would lose all that it records from then on.
+/// A recorder has no copy to mend it from, and not to keep the length would lose all that it records from then on.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_grows_past_a_damaged_chunk_which_is_never_served_and_can_be_mended_later() {
     let Fixture { catalog, store, .. } = &Fixture::start().await;
@@ -115,29 +113,89 @@ async fn a_run_grows_past_a_damaged_chunk_which_is_never_served_and_can_be_mende
     let path = format!("recordings/{upload}/{}", hash.name()).into();
     store.put(&path, vec![0; chunk.len()].into()).await.unwrap();
 
-    lengths[1].finish(catalog, upload).await.unwrap();
+    assert!(matches!(lengths[1].finish(catalog, upload).await, Err(Error::DamagedRun { .. })));
+    assert_eq!(catalog.list().await.unwrap()[0].length.id, lengths[1].id);
     assert!(matches!(catalog.read_chunk(lengths[1].id, *hash).await, Err(Error::Damaged { .. })));
     lengths[0].upload(catalog).await.unwrap();
     lengths[1].assert_whole(catalog).await;
+    lengths[1].finish(catalog, upload).await.unwrap();
 }
 
-#[test]
-fn a_length_that_is_acknowledged_after_damage_to_an_earlier_chunk_reads_back() {
-    open_bug("L9", "names a damaged chunk", || {
-        let read = Runtime::new().unwrap().block_on(async {
-            let fixture = &Fixture::start().await;
-            let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 2));
-            let upload = lengths[0].begin_run(catalog).await;
-            lengths[1].send_chunks(catalog, upload).await;
-            let is_shared = |chunk: &&(_, _)| lengths[1].chunks.contains(chunk);
-            let (hash, _) = lengths[0].chunks.iter().find(is_shared).unwrap();
-            damage(fixture, upload, &hash.name()).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_length_that_is_acknowledged_after_damage_to_an_earlier_chunk_reads_back() {
+    let fixture = &Fixture::start().await;
+    let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 2));
+    let upload = lengths[0].begin_run(catalog).await;
+    lengths[1].send_chunks(catalog, upload).await;
+    let is_shared = |chunk: &&(_, _)| lengths[1].chunks.contains(chunk);
+    let (hash, _) = lengths[0].chunks.iter().find(is_shared).unwrap();
+    damage(fixture, upload, &hash.name()).await;
 
-            // A refusal would keep the promise too.
-            lengths[1].finish(catalog, upload).await.ok()?;
-            Some(catalog.read_chunk(lengths[1].id, *hash).await)
-        });
-        assert!(!matches!(read, Some(Err(Error::Damaged { .. }))), "it names a damaged chunk");
-        read.transpose().unwrap();
-    });
+    // A refusal keeps the promise too.
+    if lengths[1].finish(catalog, upload).await.is_ok() {
+        catalog.read_chunk(lengths[1].id, *hash).await.unwrap();
+    }
+}
+
+/// As a recorder does it, which sends each chunk once.
+async fn extend(catalog: &Catalog, upload: UploadId, pair: &[Sample]) -> Result<Entry, Error> {
+    for (hash, chunk) in pair[1].chunks.iter().filter(|chunk| !pair[0].chunks.contains(chunk)) {
+        catalog.put_chunk(upload, &user("ada"), *hash, chunk.clone()).await.unwrap();
+    }
+    pair[1].finish(catalog, upload).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_length_is_acknowledged_until_a_chunk_that_was_sound_before_is_mended() {
+    let (mut fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 6));
+    for is_lost in [false, true] {
+        fixture.reset().await;
+        let catalog = &fixture.catalog;
+        let upload = lengths[0].begin_run(catalog).await;
+        for pair in lengths[..3].windows(2) {
+            extend(catalog, upload, pair).await.unwrap();
+        }
+        let hash = lengths[0].chunks[0].0;
+        match is_lost {
+            true => fixture.store.delete(&lengths[0].first_chunk_in(upload)).await.unwrap(),
+            false => damage(&fixture, upload, &hash.name()).await,
+        }
+        for pair in lengths[2..5].windows(2) {
+            for outcome in
+                [extend(catalog, upload, pair).await, pair[1].finish(catalog, upload).await]
+            {
+                assert!(matches!(outcome, Err(Error::DamagedRun { chunk, .. }) if chunk == hash));
+            }
+        }
+        lengths[0].upload(catalog).await.unwrap();
+        for pair in lengths[4..].windows(2) {
+            extend(catalog, upload, pair).await.unwrap();
+        }
+        for length in &lengths {
+            length.assert_whole(catalog).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_reads_no_old_chunk_again_and_a_long_check_takes_many_steps() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 4));
+    let catalog = &fixture.catalog.clone().with_check_step(Duration::ZERO);
+    let upload = lengths[0].begin_run(catalog).await;
+    let mut outcome = extend(catalog, upload, &lengths[..2]).await;
+    for expected in (1..lengths[1].chunks.len()).rev() {
+        assert!(matches!(outcome, Err(Error::Checking { left, .. }) if left == expected));
+        outcome = lengths[1].finish(catalog, upload).await;
+    }
+    outcome.unwrap();
+
+    fixture.store.paths_read.lock().unwrap().clear();
+    for pair in lengths[1..4].windows(2) {
+        extend(&fixture.catalog, upload, pair).await.unwrap();
+    }
+    let paths_read = fixture.store.paths_read.lock().unwrap();
+    // The run's first index is read for its date.
+    for (hash, _) in lengths[1].chunks.iter().filter(|chunk| !lengths[0].chunks.contains(chunk)) {
+        assert!(!paths_read.iter().any(|path| path.as_ref().ends_with(&hash.name())), "{hash}");
+    }
 }

@@ -101,7 +101,8 @@ async fn note_heartbeat(
 ///
 /// If the upload began with no recording's ID, a manifest that is cut short saves the run so far, and
 /// leaves the upload open for a longer one. Chunks that the store had before are hashed first. While
-/// that lasts the answer is `busy`, and each repeat goes on where the last one stopped.
+/// that lasts the answer is `busy`, and each repeat goes on where the last one stopped. After `damaged_run`
+/// the length is kept, and the next may follow.
 #[utoipa::path(put, path = "/v1/uploads/{id}/manifest", tag = "recordings",
     params(("id" = String, Path)),
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
@@ -317,6 +318,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         | Error::OtherRecording { .. }
         | Error::ForeignChunk { .. }
         | Error::Damaged { .. } => ErrorCode::BadRecording,
+        Error::DamagedRun { .. } => ErrorCode::DamagedRun,
         Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
         Error::Full(_) | Error::OverQuota(_) | Error::TooManyTombstones { .. } => {
             ErrorCode::StoreFull

@@ -94,11 +94,16 @@ impl Committer {
             let mut newest = None;
             while let Some(draft) = next_draft(&inbox) {
                 let stored = draft.store(&writer, newest.is_none());
-                let manifest = stored.map_err(|error| writer.fail(error))?;
-                writer.tell(Notice::Saved(&manifest));
-                newest = Some(manifest);
+                match &stored {
+                    Ok(manifest) => writer.tell(Notice::Saved(manifest)),
+                    Err(error @ Error::KeptWithDamage(_)) => {
+                        writer.tell(Notice::KeptWithDamage(error))
+                    }
+                    Err(error) => return Err(writer.fail(error.clone())),
+                }
+                newest = Some(stored);
             }
-            Ok(newest)
+            newest.transpose()
         };
         let thread = Builder::new().name("committer".into()).spawn(work).map_err(Error::host)?;
         Ok(Committer { writer: own_writer, mailbox, thread: Some(thread) })

@@ -26,7 +26,7 @@ fn listener() -> (Listener, mpsc::Receiver<Heard>) {
     let tell = move |notice: Notice<'_>| {
         let saved = match notice {
             Notice::Saved(manifest) => Some((manifest.id(), manifest.prefix())),
-            Notice::Retrying(_) => None,
+            Notice::KeptWithDamage(_) | Notice::Retrying(_) => None,
         };
         sender.send(saved).unwrap();
     };

@@ -1,0 +1,138 @@
+//! Seeing that a growing run's earlier chunks are still sound, before a further length is acknowledged.
+//!
+//! To hash them all for each length would cost the square of the run. But a listing shows which chunks
+//! the store has, and when each was last written. So a chunk is hashed once after each write, and the
+//! folder notes up to which write that has been done.
+
+use std::collections::BTreeSet;
+
+use contrail_recording::ChunkHash;
+use futures::TryStreamExt;
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
+use serde::{Deserialize, Serialize};
+
+use crate::listing::CHUNK_NAMES_MAX;
+use crate::state::encode;
+use crate::uploading::Contents;
+use crate::{Catalog, Error, UploadId, layout};
+
+/// With so many, the check stays at the next damaged chunk until that is mended.
+const DAMAGED_CHUNKS_MAX: usize = 1024;
+
+/// The last write of a chunk. They are ordered by time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Write {
+    /// By the store's clock.
+    unix_microseconds: i64,
+    chunk: [u8; 32],
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Checked {
+    /// Every write up to this one has been hashed.
+    through: Write,
+    /// The chunks that failed, and have not been written since.
+    damaged: BTreeSet<[u8; 32]>,
+}
+
+/// What a listing shows of a folder's chunks.
+struct Survey {
+    /// The first of the writes that have not been hashed.
+    unchecked: BTreeSet<Write>,
+    unchecked_count: usize,
+    /// Those that the manifest names, and the listing does not.
+    missing: Vec<ChunkHash>,
+}
+
+impl Catalog {
+    /// Succeeds once every chunk of `contents` is in the folder, and was sound after its last write.
+    pub(crate) async fn recheck(&self, folder: UploadId, contents: &Contents) -> Result<(), Error> {
+        let stored = self.read(&folder.checked()).await?;
+        // If it is damaged itself, all chunks are hashed again.
+        let mut checked: Checked =
+            stored.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
+        // The listing may miss any write from now on, so the next check must go back to here.
+        let began = self.write_probe().await?;
+        let survey = self.survey(folder, contents, checked.through).await?;
+        let writes = Vec::from_iter(survey.unchecked);
+        let hashes = Vec::from_iter(writes.iter().map(|write| ChunkHash(write.chunk)));
+        let verdicts = self.take_step(folder, None, &hashes).await?;
+        let noted = checked.note(&writes, &verdicts);
+        // Writes since the probe are left to the next length, or a busy recorder would never get one.
+        let left = if checked.through < began { survey.unchecked_count - noted } else { 0 };
+        checked.through = checked.through.min(began);
+        self.store.put(&folder.checked(), encode(&checked).into()).await?;
+
+        if noted < verdicts.len() {
+            return Err(Error::DamagedRun { upload: folder, chunk: hashes[noted] });
+        }
+        let damaged = checked.damaged.iter().map(|&hash| ChunkHash(hash));
+        let is_named = |hash: &ChunkHash| contents.place_of(*hash).is_some();
+        for chunk in damaged.filter(is_named).chain(survey.missing) {
+            if !self.can_serve(folder, chunk).await? {
+                return Err(Error::DamagedRun { upload: folder, chunk });
+            }
+        }
+        match left {
+            0 => Ok(()),
+            left => Err(Error::Checking { left, total: contents.chunks.len() }),
+        }
+    }
+
+    /// Gives a write that comes before all that begin later.
+    async fn write_probe(&self) -> Result<Write, Error> {
+        let probe = layout::WRITE_PROBE.into();
+        self.store.put(&probe, PutPayload::new()).await?;
+        Ok(Write::of(&self.store.head(&probe).await?, ChunkHash([0; 32])))
+    }
+
+    async fn survey(
+        &self,
+        folder: UploadId,
+        contents: &Contents,
+        checked_through: Write,
+    ) -> Result<Survey, Error> {
+        let (mut unchecked, mut unchecked_count) = (BTreeSet::new(), 0);
+        let mut is_listed = vec![false; contents.chunks.len()];
+        let mut objects = self.store.list(Some(&folder.chunks()));
+        while let Some(object) = objects.try_next().await? {
+            let hash = object.location.filename().and_then(|name| name.parse().ok());
+            let Some(hash) = hash else { continue };
+            if let Some(place) = contents.place_of(hash) {
+                is_listed[place] = true;
+            }
+            let write = Write::of(&object, hash);
+            if write > checked_through {
+                unchecked_count += 1;
+                unchecked.insert(write);
+            }
+            if unchecked.len() > CHUNK_NAMES_MAX {
+                unchecked.pop_last();
+            }
+        }
+        Ok(Survey { unchecked, unchecked_count, missing: contents.chunks_unless(is_listed) })
+    }
+}
+
+impl Write {
+    fn of(object: &ObjectMeta, chunk: ChunkHash) -> Write {
+        Write { unix_microseconds: object.last_modified.timestamp_micros(), chunk: chunk.0 }
+    }
+}
+
+impl Checked {
+    /// Says how many of `writes` it has taken in.
+    fn note(&mut self, writes: &[Write], verdicts: &[bool]) -> usize {
+        for (count, (write, &is_sound)) in writes.iter().zip(verdicts).enumerate() {
+            if is_sound {
+                self.damaged.remove(&write.chunk);
+            } else if self.damaged.len() < DAMAGED_CHUNKS_MAX {
+                self.damaged.insert(write.chunk);
+            } else {
+                return count;
+            }
+            self.through = *write;
+        }
+        verdicts.len()
+    }
+}
