@@ -2,7 +2,7 @@
 
 For the first part, `0bf8981` and the mended program ran in turn, three times each, as release builds on a quiet virtual machine with 32 cores (AMD EPYC).
 A cell has the median of the three runs, and their range. **Bold** is a median that is worse than all three runs of `0bf8981`.
-The runs are short, so a difference of a tenth says little. Fixes that came after the commits below were not timed. Among them are the tails of W160 and L165, the votes of L41 and
+The runs are short, so a difference of a tenth says little. Fixes that came after the commits below were not timed. Among them are the tails of W160 and L165, the votes of L41, the watch of S111 and
 the places of O125. Each bug's own file says what its fix costs in requests, memory and formats.
 
 ## Below overload

@@ -13,14 +13,14 @@ A deletion that names a claim which etcd has lost enters it first, since 404 wou
 A final manifest never replaces another that is sound, whatever etcd expects.
 
 A reader who had been removed was let in again too. So a node reconciles a claim before it lets in anybody but its owner or an administrator, at most once in five
-seconds. At first it went by etcd if the store took over half a second, which let the reader in after all. Now the request of a reader whom the owner has named waits, and after ten seconds is `unavailable`. What is left is [S111](s111-default-reader-without-store.md).
+seconds. At first it went by etcd if the store took over half a second, which let the reader in after all. Now it does that only if a watch shows that etcd has lost nothing ([S111](s111-default-reader-without-store.md)).
 Lists still showed him the claim and its queries. Now a list that has a claim of another user waits for one listing of all labels, which is good for five seconds too.
-What owners and administrators see is etcd's state until the claim has been reconciled.
+What owners and administrators see is etcd's state until the claim has been reconciled. A restore of etcd ends those watches, and each new one reconciles all labels and deletions.
 
 **Tests.** `access.rs` `a_removed_reader_stays_out_when_etcd_is_rolled_back`, `he_does_so_even_while_the_store_is_away` and `and_no_list_shows_him_the_recording_or_its_queries`; `rollback.rs` `a_hold_that_only_the_store_knows_is_neither_overwritten_nor_overlooked`, `a_run_cannot_be_forked_from_before_its_lost_lengths` and
 `a_claim_that_etcd_has_lost_is_still_deleted_for_good`.
 
-**Cost.** About eight more small requests to the store for each change and each length. While the store is away, a named reader can make no new request about the recording or its queries, and gets no list.
+**Cost.** About eight more small requests to the store for each change and each length.
 
 **Other ways.** At first every change entered the store's longest manifest too. Then a rename could lengthen a killed run by a manifest that was never
 acknowledged, which failed a test of `always_on.rs` now and then.

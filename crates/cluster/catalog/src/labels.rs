@@ -166,6 +166,11 @@ impl Catalog {
         if self.settle(entry.folder).await?.is_none() {
             return self.reconcile(entry.folder).await.map(|_| None);
         }
+        // If etcd has lost the label, a node may have compared etcd with the store before that had it.
+        let folder = self.folder(entry.folder).await?;
+        if folder.is_some_and(|folder| folder.value.label.version < entry.label.version) {
+            self.reconcile(entry.folder).await?;
+        }
         Ok(Some(entry))
     }
 

@@ -67,6 +67,7 @@ mod state;
 mod tails;
 mod uploading;
 mod verdicts;
+mod witnessing;
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -117,6 +118,8 @@ pub struct Catalog {
     check_step: Duration,
     confirmed: Confirmed,
     restores: Restores,
+    /// Whether a witness signed this node's latest mark.
+    signatures: Arc<SharedRead<bool>>,
     emptying: Emptying,
 }
 
@@ -152,6 +155,7 @@ impl Catalog {
             check_step,
             confirmed: Confirmed::new(),
             restores: Restores::new(),
+            signatures: Arc::new(SharedRead::new()),
             emptying: Emptying::default(),
         }
     }

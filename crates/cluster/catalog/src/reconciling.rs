@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, lazy};
 use moka::future::Cache;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::state::{Folder, Seen, Stage};
 use crate::uploading::{Contents, USUAL_MANIFEST_BYTES_MAX};
@@ -20,6 +20,8 @@ use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
 
 /// How long a node goes by one look at the store.
 const CONFIRMED_FOR: Duration = Duration::from_secs(5);
+/// The witnesses are asked only after this, since that takes a write to etcd.
+const STORE_ALONE_FOR: Duration = Duration::from_millis(500);
 const CONFIRMED_MAX: u64 = 16_384;
 const USUAL_RESTORES_MAX: usize = 4;
 
@@ -80,8 +82,8 @@ impl Restores {
 }
 
 impl Catalog {
-    /// Whether the store has shown that a claim was changed or deleted since `entry`. Then etcd knows
-    /// that too by now. It is an error once the store has not answered for `patience`.
+    /// Whether a claim has been changed or deleted since `entry`, even if etcd had lost that. Then etcd
+    /// knows it by now. It is an error if for `patience` neither the store nor a witness can tell.
     pub async fn is_outdated(&self, entry: &Entry, patience: Duration) -> Result<bool, Error> {
         let begin = lazy(|_| {
             let look = tokio::spawn(self.clone().confirm(entry.folder));
@@ -89,32 +91,58 @@ impl Catalog {
             (Instant::now(), look.boxed().shared())
         });
         let (began, look) = self.confirmed.claims.get_with(entry.folder, begin).await;
-        match timeout_at(began + patience, look).await {
-            Ok(Confirmation::Version(newest)) => Ok(newest > entry.label.version),
-            Ok(Confirmation::Gone) => Ok(true),
-            Ok(Confirmation::Failed) => {
-                self.confirmed.claims.invalidate(&entry.folder).await;
-                Err(Error::Unconfirmed)
+        let by_store = async {
+            match look.await {
+                Confirmation::Version(newest) => Some(newest > entry.label.version),
+                Confirmation::Gone => Some(true),
+                Confirmation::Failed => {
+                    self.confirmed.claims.invalidate(&entry.folder).await;
+                    None
+                }
             }
-            Err(_) => Err(Error::Unconfirmed),
+        };
+        if let Some(is_outdated) = self.store_or_witness(by_store, began, patience).await? {
+            return Ok(is_outdated);
         }
+        let now = self.folder(entry.folder).await?.and_then(|it| it.value.entry(entry.folder));
+        Ok(now.is_none_or(|now| now.label.version != entry.label.version))
     }
 
-    /// The same for all claims at once, by one listing of the store.
+    /// Whether the same may be so of any claim, by one listing of the store.
     pub async fn is_list_outdated(&self, patience: Duration) -> Result<bool, Error> {
         let catalog = self.clone();
         // It goes on if it takes longer, so that a repeat finds it done.
         let look = tokio::spawn(async move {
             catalog.confirmed.list.try_get_with((), catalog.reconcile_labels()).await
         });
-        match timeout(patience, look).await {
-            Ok(Ok(Ok(is_outdated))) => Ok(is_outdated),
-            _ => Err(Error::Unconfirmed),
-        }
+        let by_store = async { look.await.ok()?.ok() };
+        Ok(self.store_or_witness(by_store, Instant::now(), patience).await?.unwrap_or(true))
+    }
+
+    /// The store's answer, or `None` if that fails or is slow, and etcd is known to have lost nothing.
+    async fn store_or_witness(
+        &self,
+        by_store: impl Future<Output = Option<bool>>,
+        began: Instant,
+        patience: Duration,
+    ) -> Result<Option<bool>, Error> {
+        let by_witness = async {
+            sleep_until(began + STORE_ALONE_FOR).await;
+            self.has_lost_no_label().await
+        };
+        let first = async {
+            tokio::select! {
+                biased;
+                Some(answer) = by_store => Ok(Some(answer)),
+                true = by_witness => Ok(None),
+                else => Err(Error::Unconfirmed),
+            }
+        };
+        timeout(patience, first).await.unwrap_or(Err(Error::Unconfirmed))
     }
 
     /// Says whether any claim's label differed from the store's.
-    async fn reconcile_labels(&self) -> Result<bool, Error> {
+    pub(crate) async fn reconcile_labels(&self) -> Result<bool, Error> {
         let (versions, mut has_differed) = (self.stored_label_versions().await?, false);
         for (name, folder) in self.folders().await? {
             let stored_version = *versions.get(&name).unwrap_or(&0);

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Catalog, Error};
 
 /// `UPLOAD`: a [`Folder`].
-const FOLDERS: &str = "/contrail/catalog/uploads/";
+pub(crate) const FOLDERS: &str = "/contrail/catalog/uploads/";
 /// `RECORDING/UPLOAD`: a [`Length`], for each folder from which the recording can be read.
 const LENGTHS: &str = "/contrail/catalog/lengths/";
 /// `UPLOAD/RECORDING`: a [`Lineage`](contrail_recording::Lineage), for each length at which a continuous
@@ -36,6 +36,10 @@ const SERVED: &str = "/contrail/catalog/served/";
 const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
 const CHECKS: &str = "/contrail/catalog/checks/";
+/// `NUMBER`: whether a witness has vouched for etcd, under a lease. They are the next keys after
+/// [`FOLDERS`], so that one watch sees both in order.
+pub(crate) const MARKS: &str = "/contrail/catalog/watch-marks/";
+pub(crate) const AFTER_MARKS: &str = "/contrail/catalog/watch-marks0";
 pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
 pub(crate) const CLOCK_KEY: &str = "/contrail/catalog/clock";
 pub(crate) const EVICTOR_KEY: &str = "/contrail/catalog/evictor";

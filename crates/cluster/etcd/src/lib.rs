@@ -11,6 +11,7 @@
 
 mod failover;
 mod lease;
+mod watch;
 
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ pub use etcd_client::{
 pub use failover::HEDGE_AFTER;
 use failover::Members;
 pub use lease::Lease;
+use watch::Watchers;
+pub use watch::{Change, Watch};
 
 /// Each node has one key under this, held by a lease.
 pub const MEMBERS_PREFIX: &str = "/contrail/members/";
@@ -35,6 +38,7 @@ const RESPONSE_BYTES_MAX: usize = 64 << 20;
 #[derive(Clone, Debug)]
 pub struct Etcd {
     members: Members,
+    watchers: Watchers,
 }
 
 /// PEM text for mutual TLS.
@@ -66,10 +70,8 @@ impl Etcd {
         credentials: Option<&Credentials>,
     ) -> Result<Etcd, Error> {
         let mut options = ConnectOptions::new()
-            .with_keep_alive(PING_INTERVAL, PING_TIMEOUT)
             .with_keep_alive_while_idle(false)
-            .with_connect_timeout(CONNECT_TIMEOUT)
-            .with_require_leader(true);
+            .with_connect_timeout(CONNECT_TIMEOUT);
         if let Some(Credentials { authority, certificate, key }) = credentials {
             options = options.with_tls(
                 TlsOptions::new()
@@ -77,6 +79,9 @@ impl Etcd {
                     .identity(Identity::from_pem(certificate, key)),
             );
         }
+        let watchers = Watchers::new(endpoints, options.clone());
+        let options =
+            options.with_keep_alive(PING_INTERVAL, PING_TIMEOUT).with_require_leader(true);
         let mut clients = Vec::new();
         for endpoint in endpoints {
             let client = Client::connect([endpoint], Some(options.clone())).await;
@@ -85,7 +90,7 @@ impl Etcd {
         if clients.is_empty() {
             return Err(Error::Refused("no endpoint is configured".into()));
         }
-        Ok(Etcd { members: Members::new(clients) })
+        Ok(Etcd { members: Members::new(clients), watchers })
     }
 
     /// True from when a call has gone unanswered for [`HEDGE_AFTER`], and no other been answered

@@ -21,10 +21,9 @@ const READERS_MAX: usize = 64;
 const READER_BYTES_MAX: usize = 200;
 /// How long a node trusts that a token may read a recording, and so how long a change can take.
 const TRUST_FOR: Duration = Duration::from_secs(2);
-/// How long a named reader's new request waits for the store to confirm a claim's readers. It outlasts the
-/// loss of a gateway.
+/// How long a new request waits until a claim's readers are confirmed. It outlasts the loss of a gateway.
 pub(crate) const FIRST_CHECK_PATIENCE: Duration = Duration::from_secs(10);
-/// The same for a default reader, and for an open request, whose next look at etcd must not be late.
+/// The same for an open request, whose next look at etcd must not be late.
 pub(crate) const RECHECK_PATIENCE: Duration = Duration::from_millis(500);
 const REMEMBERED_MAX: u64 = 16_384;
 /// The claims are read again whenever one turns out to be outdated.
@@ -35,15 +34,6 @@ const CLAIM_READS_MAX: usize = 4;
 pub(crate) enum Subject {
     Recording(RecordingId),
     Query(QueryId),
-}
-
-/// Why a token may read a claim, in the order of how much that needs of the store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Grounds {
-    /// It is the owner's, or an administrator's.
-    Own,
-    DefaultReader,
-    NamedReader,
 }
 
 /// What never changes of a query.
@@ -156,8 +146,9 @@ impl Node {
                 if !may_read(token, &claim) {
                     continue;
                 }
-                let is_outdated = |patience| catalog.is_outdated(&entry, patience);
-                if Grounds::of(token, &entry).are_outdated(patience, is_outdated).await? {
+                if !is_own(token, &entry)
+                    && catalog.is_outdated(&entry, patience).await.map_err(refusal)?
+                {
                     continue 'reading;
                 }
                 return Ok(claim);
@@ -205,14 +196,16 @@ impl Node {
         Ok(())
     }
 
-    /// Every claim, once the store has been asked about those that are shared with the token.
+    /// Every claim, once those that are shared with the token are confirmed.
     async fn list_for(&self, token: &Token) -> Result<Vec<Entry>, ApiError> {
         let catalog = &self.storage.catalog;
         let entries = catalog.list().await.map_err(refusal)?;
-        let readable = entries.iter().filter(|&it| may_read(token, &self.access.show(it.clone())));
-        let grounds = readable.map(|entry| Grounds::of(token, entry)).max().unwrap_or(Grounds::Own);
-        let is_outdated = |patience| catalog.is_list_outdated(patience);
-        if grounds.are_outdated(FIRST_CHECK_PATIENCE, is_outdated).await? {
+        let is_shared = |entry: &Entry| {
+            !is_own(token, entry) && may_read(token, &self.access.show(entry.clone()))
+        };
+        if entries.iter().any(is_shared)
+            && catalog.is_list_outdated(FIRST_CHECK_PATIENCE).await.map_err(refusal)?
+        {
             drop(entries);
             return catalog.list().await.map_err(refusal);
         }
@@ -229,31 +222,9 @@ impl Node {
     }
 }
 
-impl Grounds {
-    /// For a claim that the token may read.
-    fn of(token: &Token, entry: &Entry) -> Grounds {
-        if token.administrator || entry.label.owner == token.user {
-            Grounds::Own
-        } else if entry.label.readers.is_none() {
-            Grounds::DefaultReader
-        } else {
-            Grounds::NamedReader
-        }
-    }
-
-    /// An etcd that was rolled back may have a reader who has been removed, so this asks the store.
-    async fn are_outdated<F: Future<Output = Result<bool, contrail_catalog::Error>>>(
-        self,
-        patience: Duration,
-        ask_store: impl FnOnce(Duration) -> F,
-    ) -> Result<bool, ApiError> {
-        match self {
-            Grounds::Own => Ok(false),
-            // A store that is away must not stop the queries of a whole cluster.
-            Grounds::DefaultReader => Ok(ask_store(RECHECK_PATIENCE).await.unwrap_or(false)),
-            Grounds::NamedReader => ask_store(patience).await.map_err(refusal),
-        }
-    }
+/// An etcd that was rolled back may have a reader who has been removed, but never a wrong owner.
+fn is_own(token: &Token, entry: &Entry) -> bool {
+    token.administrator || entry.label.owner == token.user
 }
 
 fn may_read(token: &Token, claim: &SavedRecording) -> bool {

@@ -103,6 +103,7 @@ pub async fn run(
         () = node.audit.keep_storing() => {}
         () = node.audit.keep_settling(etcd, &node.storage.catalog) => {}
         () = node.storage.catalog.clone().keep_clean(abandoned_after, retention) => {}
+        () = node.storage.catalog.clone().keep_witnessing(|| roster.place()) => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|| engine::avoid_the_dead(engine, roster)) => {}

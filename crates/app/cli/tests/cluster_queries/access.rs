@@ -5,11 +5,9 @@ use contrail_client::{Client, Method};
 use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_recording::RecordingId;
-use contrail_testkit::open_bug;
 use object_store::memory::InMemory;
 use reqwest::StatusCode;
 use serde_json::{Value, json};
-use tokio::runtime::Runtime;
 
 use crate::api::{code, get};
 use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
@@ -70,14 +68,22 @@ async fn he_does_so_even_while_the_store_is_away() {
     eventually("he is refused", is_refused).await;
 }
 
-#[test]
-fn so_does_a_default_reader() {
-    let test = async {
-        let scene = Scene::with_default_readers(&["user:bob"]).await;
-        make_private_and_roll_back(&scene).await;
-        assert_ne!(status_without_store(&scene).await, StatusCode::OK, "he is let in");
-    };
-    open_bug("S111", "he is let in", || Runtime::new().unwrap().block_on(test));
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_a_default_reader() {
+    let scene = Scene::with_default_readers(&["user:bob"]).await;
+    make_private_and_roll_back(&scene).await;
+    assert_ne!(status_without_store(&scene).await, StatusCode::OK, "he is let in");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_needs_no_store_while_etcd_has_lost_nothing() {
+    let scene = Scene::start().await;
+    scene.share(&["user:bob"]).await;
+    let bob = scene.user("bob", &[]).await;
+    assert_eq!(status_without_store(&scene).await, StatusCode::OK);
+    scene.site.on(GATEWAYS, TestCluster::pause);
+    assert_eq!(bob.recordings().await.unwrap().len(), 1);
+    scene.site.on(GATEWAYS, TestCluster::resume);
 }
 
 /// What Bob is answered while the store is away. The owner is still served.

@@ -30,6 +30,8 @@ pub(crate) struct Hesitant {
     pub(crate) paths_read: Mutex<Vec<Path>>,
     /// Reads of the bytes of an object whose path has this never end.
     pub(crate) unreadable: Mutex<Option<&'static str>>,
+    /// Nor does any read of an object whose path begins with this, be it only for its size.
+    pub(crate) unanswered: Mutex<Option<&'static str>>,
     pub(crate) reads_stuck: AtomicUsize,
     /// Removals of an object whose path has this never end.
     pub(crate) unremovable: Mutex<Option<&'static str>>,
@@ -70,6 +72,9 @@ impl ObjectStore for Hesitant {
         self.reads_begun.fetch_add(1, Ordering::Relaxed);
         self.paths_read.lock().unwrap().push(path.clone());
         drop(self.barrier.read().await);
+        if self.unanswered.lock().unwrap().is_some_and(|start| path.as_ref().starts_with(start)) {
+            std::future::pending::<()>().await;
+        }
         let part = *self.unreadable.lock().unwrap();
         if !how.head && part.is_some_and(|part| path.as_ref().contains(part)) {
             self.reads_stuck.fetch_add(1, Ordering::Relaxed);

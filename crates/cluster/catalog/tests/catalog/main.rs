@@ -16,6 +16,7 @@ mod repeats;
 mod rollback;
 mod space;
 mod tails;
+mod witnessing;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
