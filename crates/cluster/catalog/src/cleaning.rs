@@ -73,6 +73,7 @@ impl Catalog {
             findings.note(name, outcome);
         }
         self.remove_orphaned_derived().await?;
+        self.forget_old_deleters().await?;
         if let Some(space) =
             self.space().await.filter(|space| space.fullness() >= Fullness::NoCaches)
         {

@@ -4,16 +4,17 @@
 //! the last claim on a recording is not removed under a query that its remover could cancel. Under any
 //! other, the claim goes at once, and its folder is *kept* for those queries alone until they have ended.
 
-use std::time::Duration;
+use std::collections::HashSet;
+use std::future::ready;
+use std::time::{Duration, SystemTime};
 
-use contrail_etcd::{Compare, KeyValue, PutOptions, TxnOp};
+use contrail_etcd::{Compare, KeyValue, MEMBERS_PREFIX, PutOptions, TxnOp};
 use contrail_recording::RecordingId;
-use object_store::{ObjectStoreExt, PutPayload};
+use futures::{StreamExt, TryStreamExt};
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 
 use crate::repeats::{Wish, note_other_words};
-use crate::state::{
-    Folder, KEPT, Seen, Stage, deletion_key, kept_key, length_key, pins_key, present, unpinned,
-};
+use crate::state::{Folder, KEPT, Seen, Stage, kept_key, length_key, pins_key, present, unpinned};
 use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, UploadId, User, layout};
 
 /// Far longer than any client goes on repeating a request.
@@ -61,7 +62,7 @@ impl Catalog {
                 let lease = self.etcd.grant(DELETION_REMEMBERED_FOR).await?;
                 let lease = PutOptions::new().with_lease(lease.0);
                 changes.extend(note_other_words((id, choice), user, &entry, &lease));
-                changes.push(TxnOp::put(deletion_key(id, &user.name), "", Some(lease)));
+                self.store.put(&layout::deleter(id, user), PutPayload::new()).await?;
                 if !self.change(conditions, changes).await? {
                     continue;
                 }
@@ -80,13 +81,19 @@ impl Catalog {
         choice: &Choice,
         user: &User,
     ) -> Result<bool, Error> {
-        if self.etcd.get(&deletion_key(id, &user.name)).await?.is_some() {
+        if self.head(&layout::deleter(id, user)).await?.is_some_and(|note| is_recent(&note)) {
             return Ok(true);
         }
         match choice.claim {
             Some(name) => self.has_tombstone(name).await,
             None => Ok(false),
         }
+    }
+
+    pub(crate) async fn forget_old_deleters(&self) -> Result<(), Error> {
+        let notes = self.store.list(Some(&layout::DELETERS.into()));
+        let old = notes.try_filter(|note| ready(!is_recent(note))).map_ok(|note| note.location);
+        Ok(self.store.delete_stream(old.boxed()).try_for_each(async |_| Ok(())).await?)
     }
 
     /// Enters a claim again if etcd has lost it, or this length of it.
@@ -141,11 +148,26 @@ impl Catalog {
             })
         };
         let pins = self.etcd.list(&pins_key(id)).await?;
-        if let Some(pin) = pins.iter().find(is_in_the_way) {
+        let mut obstacle = pins.iter().find(is_in_the_way);
+        // A node of version 0.1.0 cannot read a kept folder, and its cleaner would empty it.
+        if obstacle.is_none() && !pins.is_empty() && self.has_several_editions().await? {
+            obstacle = pins.first();
+        }
+        if let Some(pin) = obstacle {
             let query = String::from_utf8_lossy(&pin.key()[pins_key(id).len()..]).into_owned();
             return Err(Error::InUse { recording: id, query });
         }
         Ok(pins.is_empty().then(|| unpinned(id)))
+    }
+
+    /// Whether the cluster is in the middle of an upgrade.
+    async fn has_several_editions(&self) -> Result<bool, Error> {
+        let edition = |member: &KeyValue| {
+            let member: serde_json::Value = serde_json::from_slice(member.value()).ok()?;
+            Some(member["view"]["edition"].as_str()?.to_owned())
+        };
+        let members = self.etcd.list(MEMBERS_PREFIX).await?;
+        Ok(HashSet::<String>::from_iter(members.iter().filter_map(edition)).len() > 1)
     }
 
     /// Gives up what a doomed folder has kept for queries. False if some query still needs it.
@@ -189,4 +211,9 @@ impl Catalog {
         }
         Ok(has_found)
     }
+}
+
+/// A wrong clock can only turn one refusal into another.
+fn is_recent(note: &ObjectMeta) -> bool {
+    SystemTime::from(note.last_modified).elapsed().unwrap_or_default() < DELETION_REMEMBERED_FOR
 }

@@ -13,20 +13,22 @@
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
 //! deleted/UPLOAD                             a tombstone
+//! deleters/HASH                              for a day, that some user has deleted a claim by some ID
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```
 
 use bytes::Bytes;
 use contrail_recording::{ChunkHash, MANIFEST_NAME, RecordingId};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 
-use crate::{Catalog, Error, Length, UploadId};
+use crate::{Catalog, Error, Length, UploadId, User};
 
 pub(crate) const FOLDERS: &str = "recordings";
 pub(crate) const TOMBSTONES: &str = "deleted";
+pub(crate) const DELETERS: &str = "deleters";
 pub(crate) const LABELS: &str = "labels";
 pub(crate) const RENEWAL_PREFIX: &str = "renewed-";
 /// Is written only to see that writing works, or what the store's clock says.
@@ -35,6 +37,11 @@ pub(crate) const DERIVED: &str = "derived";
 
 pub(crate) fn derived(recording: RecordingId) -> Path {
     format!("{DERIVED}/{recording}").into()
+}
+
+pub(crate) fn deleter(recording: RecordingId, user: &User) -> Path {
+    let hash = ChunkHash::of(format!("{recording}/{}", user.name).as_bytes());
+    format!("{DELETERS}/{hash}").into()
 }
 
 /// The inverse of [`UploadId::renewal`].
@@ -132,7 +139,11 @@ impl Catalog {
     }
 
     pub(crate) async fn size(&self, path: &Path) -> Result<Option<u64>, Error> {
-        Ok(optional(self.store.head(path).await)?.map(|object| object.size))
+        Ok(self.head(path).await?.map(|object| object.size))
+    }
+
+    pub(crate) async fn head(&self, path: &Path) -> Result<Option<ObjectMeta>, Error> {
+        optional(self.store.head(path).await)
     }
 
     /// In ascending order. Only for a prefix whose objects a quota limits.

@@ -27,8 +27,6 @@ const NAMES: &str = "/contrail/catalog/names/";
 const PINS: &str = "/contrail/catalog/pins/";
 /// `RECORDING/UPLOAD`: a [`Length`] of a doomed folder, for as long as queries that began earlier need it.
 pub(crate) const KEPT: &str = "/contrail/catalog/kept/";
-/// `RECORDING/USER`: nothing, for a while after that user has deleted a claim by that ID.
-const DELETIONS: &str = "/contrail/catalog/deletions/";
 /// `USER/REQUEST`, both hashed: when that user's request was last served, if it can name no claim.
 /// `USER` alone stands for those that are forgotten.
 const SERVED: &str = "/contrail/catalog/served/";
@@ -372,10 +370,6 @@ pub(crate) fn length_key(id: RecordingId, folder: UploadId) -> String {
 
 pub(crate) fn kept_key(id: RecordingId, folder: UploadId) -> String {
     format!("{KEPT}{id}/{folder}")
-}
-
-pub(crate) fn deletion_key(id: RecordingId, user: &str) -> String {
-    format!("{DELETIONS}{id}/{user}")
 }
 
 pub(crate) fn served_key(user: ChunkHash) -> String {

@@ -142,3 +142,21 @@ async fn a_deleted_run_is_kept_for_the_running_queries_of_others_and_for_nobody_
     catalog.clean(0).await.unwrap();
     assert_eq!(fixture.objects().await, []);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_deleted_under_a_query_in_the_middle_of_an_upgrade() {
+    let Fixture { catalog, etcd, .. } = &Fixture::start().await;
+    let (sample, ada) = (Sample::new(1), user("ada"));
+    let apply = async |change: TxnOp| etcd.txn(Txn::new().and_then([change])).await.unwrap();
+    let node = |number: u8, edition: &str| {
+        let member = serde_json::json!({"view": {"edition": edition}});
+        TxnOp::put(format!("{}{number}", contrail_etcd::MEMBERS_PREFIX), member.to_string(), None)
+    };
+    sample.upload(catalog).await.unwrap();
+    for change in [pin(sample.id, "q", "eve"), node(0, "new"), node(1, "old")] {
+        apply(change).await;
+    }
+    assert!(matches!(catalog.delete(sample.id, None, &ada).await, Err(Error::InUse { .. })));
+    apply(node(1, "new")).await;
+    catalog.delete(sample.id, None, &ada).await.unwrap();
+}

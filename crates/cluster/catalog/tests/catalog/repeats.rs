@@ -108,3 +108,17 @@ async fn the_notes_of_a_user_are_limited_and_a_forgotten_one_still_counts() {
     assert!(matches!(catalog.delete(sample.id, late, &ada).await, Err(Error::MayBeLate)));
     catalog.delete(sample.id, connect(None), &ada).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_is_known_for_a_repeat_after_etcd_is_lost() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    sample.upload(catalog).await.unwrap();
+    catalog.delete(sample.id, None, &ada).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    catalog.clean(0).await.unwrap();
+    for (name, has_deleted) in [("ada", true), ("eve", false)] {
+        let known = catalog.may_have_deleted(sample.id, &connect(None), &user(name)).await;
+        assert_eq!(known.unwrap(), has_deleted, "{name}");
+    }
+}

@@ -230,3 +230,13 @@ async fn a_run_is_deleted_by_a_length_that_etcd_has_lost() {
     catalog.delete(lengths[1].id, claim, &user("ada")).await.unwrap();
     assert_eq!(catalog.list().await.unwrap(), []);
 }
+
+/// A step that etcd applies twice meets the same conflict.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_steps_of_the_retentions_clock_at_once_both_succeed() {
+    let Fixture { catalog, etcd, store, .. } = &Fixture::start().await;
+    let other = Catalog::new(etcd.clone(), store.clone(), contrail_settings::Durability::Vouched);
+    for _ in 0..20 {
+        tokio::join!(expire(catalog), expire(&other));
+    }
+}
