@@ -172,12 +172,21 @@ impl Supervisor {
 
     /// Runs a short-lived program to its end, and returns what it printed.
     pub(crate) fn run_tool(&self, command: Command) -> Result<String> {
+        self.run_tool_while(command, || true)
+    }
+
+    /// For a program that may wait for other hosts. It is killed once it is not `needed`.
+    pub(crate) fn run_tool_while(
+        &self,
+        command: Command,
+        needed: impl Fn() -> bool,
+    ) -> Result<String> {
         let name = command.get_program().display().to_string();
         let mut output = tempfile::tempfile_in(self.process.run_folder())?;
         let mut child = self.spawn_with_output(command, output.try_clone()?)?;
         let deadline = Instant::now() + TOOL_LIMIT;
         while child.try_wait()?.is_none() {
-            if Instant::now() > deadline || self.process.has(Order::Stop) {
+            if Instant::now() > deadline || self.process.has(Order::Stop) || !needed() {
                 child.kill()?;
             }
             thread::sleep(POLL / 10);

@@ -1,7 +1,7 @@
 //! What the monitors' supervisors do beside guarding: they prepare the pools and the S3 user once,
 //! and keep telling the nodes how many copies an acknowledgement stands for.
 
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -9,6 +9,7 @@ use contrail_settings::ATTESTED_COPIES_KEY;
 use serde_json::json;
 
 use super::map::{Map, Pool, Rule, RuleStep};
+use super::rados::if_found;
 use super::upkeep::Upkeep;
 use super::{ADMINISTRATOR, GATEWAY, STORE_USER, Session, Setup, keyring, needed};
 use crate::cluster_file::{COPIES_KEPT, Role};
@@ -53,7 +54,7 @@ pub(super) fn tend(supervisor: &Supervisor, setup: &Setup, ended: &Receiver<()>)
             }
             let attested = attest(supervisor, &session);
             if must_prepare {
-                admit_gateways(supervisor, setup, &session)?;
+                admit_gateways(supervisor, setup, &session, ended)?;
                 must_prepare = false;
             }
             if let Err(error) = upkeep.step(supervisor, setup, &session) {
@@ -101,8 +102,14 @@ fn create_pools(supervisor: &Supervisor, session: &Session) -> Result<()> {
 }
 
 /// Makes the S3 user, and with it the zone. The gateways' key comes last: they wait for it.
-fn admit_gateways(supervisor: &Supervisor, setup: &Setup, session: &Session) -> Result<()> {
-    if session.command(&json!({ "prefix": "auth get", "entity": GATEWAY }), "").is_ok() {
+fn admit_gateways(
+    supervisor: &Supervisor,
+    setup: &Setup,
+    session: &Session,
+    ended: &Receiver<()>,
+) -> Result<()> {
+    let key = session.command(&json!({ "prefix": "auth get", "entity": GATEWAY }), "");
+    if if_found(key)?.is_some() {
         return Ok(());
     }
     let identity = &supervisor.process.config.identity;
@@ -112,7 +119,10 @@ fn admit_gateways(supervisor: &Supervisor, setup: &Setup, session: &Session) -> 
     // An earlier attempt may have been cut short right after it had made the user.
     let mut find = setup.program("radosgw-admin");
     find.args(["user", "info", "--uid", STORE_USER]);
-    supervisor.run_tool(create).or_else(|_| supervisor.run_tool(find))?;
+    // The tool waits for the store, which may wait for this monitor to be started again.
+    let run =
+        |tool| supervisor.run_tool_while(tool, || ended.try_recv() == Err(TryRecvError::Empty));
+    run(create).or_else(|_| run(find))?;
     let permissions = [("mon", "allow r"), ("osd", "allow rwx")];
     let entry = keyring(GATEWAY, needed(&identity.gateway_key)?, &permissions);
     session.command(&json!({ "prefix": "auth import" }), &entry).map(drop)

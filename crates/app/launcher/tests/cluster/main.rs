@@ -2,6 +2,7 @@
 
 mod disks;
 mod five_members;
+mod preparing;
 mod rejoin;
 mod store;
 
