@@ -1,12 +1,14 @@
-# Q159. Two users' views may wait for each other
+# Q159. Two users' views could wait for each other
 
-**Open.** It came with the fix of [S7](s7-loads-are-uncharged.md). It was found by reading, has never been seen, and no fix has been tried.
+**How it showed.** Found by reading, and then in the test below. It came with the fix of [S7](s7-loads-are-uncharged.md). Two users each viewed a lost answer of the other's, about one of the heaviest recordings.
+A repair did not begin until a view ended, which it does after 30 minutes at the latest.
 
-**Cause.** A view holds its recording on the viewer's account while it waits for rows. The repair of a lost answer opens the recording on the account of the query's owner, and waits for room.
-A user who holds one of the heaviest recordings has no room for another on that node. So if two users each view a lost answer of the other's, and each repair is coordinated where its owner's view is,
-neither repair begins until a view ends, which it does after 30 minutes at the latest.
+**Cause.** A view held its recording on the viewer's account while it waited for rows. The repair of a lost answer opens the recording on the account of the query's owner, and waits for room.
+A user who holds one of the heaviest recordings has no room for another on that node.
 
-**What is not affected.** This was first suspected of on-demand answers. But `read_on_demand` opens the recording on the reader's account and node, and a user always has room for what they already hold.
-A view of a running query ends once it has caught up.
+**Fix.** No request holds a recording while it waits for a job. A view opens it to be admitted, closes it, and opens it again whenever it has something to read. `Engine::inspect` takes an ID and opens the recording
+only to plan, as a query does. An explanation keeps only the ID too.
 
-**Test.** None. It needs a cluster with two such recordings and two lost answers. The shelf alone cannot show it: that a user waits for a second heavy recording is its rule, and the fault is in who waits for whom.
+**Test.** `app/cli/tests/cluster_queries/heavy_recordings.rs` `two_users_may_view_each_others_answers_while_both_are_repaired`. Before the fix, the second repair began only when the first view's client gave up, after five minutes.
+
+**Cost.** A view opens its recording two to five times. That is a look-up, unless other recordings have pushed it out meanwhile. Then the view waits for room and loads it again, and keeps its place among the views.

@@ -6,7 +6,7 @@ Every other user's new query on that node was then `busy`, and accepted ones wai
 **Cause.** A user who holds nothing may take all that is free. Two of the heaviest left 32 MiB, and the lightest load is charged 48.
 
 **Fix.** The room has eleven parts and not nine. The last two are only for recordings within the first limit of a load, which is at least 16 MiB. Filling it now takes about as many users as any other pool.
-Two users can still keep out recordings that are heavier than that: [S158](s158-two-users-keep-heavy-recordings-out.md).
+Two users could still keep out recordings that are heavier than that, and the parts are now divided otherwise: [S158](s158-two-users-keep-heavy-recordings-out.md).
 
 **Test.** `cluster/catalog/tests/catalog/memory.rs` `users_who_hold_heavy_recordings_leave_room_for_a_light_one`, which failed before.
 

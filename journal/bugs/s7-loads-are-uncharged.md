@@ -7,7 +7,7 @@
 **Fix.** One ledger (`cluster/catalog/src/shelf/ledger.rs`) counts recordings that are being loaded, in use or kept. Whoever opens one pays before the load, and until the last clone is dropped.
 A user holds no more than stays free, and the pool has room for two of the heaviest. A new query or view that finds no room is `busy`. An accepted one waits.
 
-Nothing waits while it holds a recording's room, so nothing deadlocks. A worker's task opens no recording in the front at all: it gets a store of the chunks that the manifest names, and its executor loads the program
+Nothing waits while it holds a recording's room, so nothing deadlocks; views did at first ([Q159](q159-views-wait-for-each-others-repairs.md)). A worker's task opens no recording in the front at all: it gets a store of the chunks that the manifest names, and its executor loads the program
 within the task's reservation. A large answer or an on-demand read no longer keeps its recording open between look-ups. `put_chunk` uses the shared list of a recording's chunks.
 
 **Tests.** In `cluster/catalog/tests/catalog/memory.rs`: `recordings_that_are_in_use_stay_within_the_memory_for_open_ones` (it failed before), `a_user_whose_share_is_full_holds_up_no_other_and_no_task_and_then_has_a_turn`,

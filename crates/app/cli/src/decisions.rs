@@ -42,7 +42,7 @@ impl Question<'_> {
         local::check_memory(reader.memory_bytes() + reader.listing_bytes(), allowance.afterwards)?;
         let sandbox = Sandbox { recording, resources: &local.resources };
         let codes = sandbox.codes(reader.places()).await?;
-        Ok(reader.finish(codes, false)?)
+        Ok(reader.finish(recording, codes, false)?)
     }
 
     async fn read(

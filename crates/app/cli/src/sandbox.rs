@@ -116,7 +116,8 @@ impl Sandbox<'_> {
         let engine = Engine::local(config, self.recording.clone(), None)?;
         let work = async {
             // None of these follows taint, so any policy serves.
-            let run = engine.inspect(self.recording, Policy::Table, inspections, Admission::Ask);
+            let run =
+                engine.inspect(self.recording.id(), Policy::Table, inspections, Admission::Ask);
             let mut run = run.await.map_err(local::explain)?;
             for _ in 0..findings {
                 take(run.expect_next().await.map_err(local::explain)?)?;

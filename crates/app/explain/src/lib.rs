@@ -21,7 +21,7 @@ mod trail;
 use contrail_api::{ApiError, Big, ErrorCode, Explanation, ExplanationRequest};
 use contrail_engine::{Admission, Engine, Failure, Findings, Inspection, Inspector, Leg, Progress};
 use contrail_machine::Position;
-use contrail_recording::{Recording, Side};
+use contrail_recording::{Recording, RecordingId, Side};
 
 use crate::{
     describe::DescribePath,
@@ -49,7 +49,8 @@ pub struct Explainer {
 /// One explanation under way.
 struct Inquiry<'a> {
     engine: &'a Engine,
-    recording: &'a Recording,
+    /// An open one would take room from others for as long as the replays last.
+    recording: RecordingId,
     subject: Subject,
     report: &'a (dyn Fn(Activity) + Sync),
 }
@@ -98,11 +99,11 @@ impl Explainer {
     /// Dropping the future stops the work.
     pub async fn explain(
         &self,
-        recording: &Recording,
+        recording: RecordingId,
         request: ExplanationRequest,
         report: &(dyn Fn(Activity) + Sync),
     ) -> Result<Explanation, Error> {
-        let reader = recording.clone();
+        let reader = self.engine.open(recording).await?;
         let subject = tokio::task::spawn_blocking(move || Subject::find(&reader, request)).await;
         let subject = subject.map_err(|error| Error::Internal(error.to_string()))??;
         let inquiry = Inquiry { engine: &self.engine, recording, subject, report };

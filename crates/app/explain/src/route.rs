@@ -60,7 +60,7 @@ impl Inspection for FindRoute {
 pub(crate) async fn trail(inquiry: &Inquiry<'_>) -> Result<Trail, Error> {
     let Inquiry { engine, recording, subject, .. } = *inquiry;
     let Ok(Some(GraphState::Linked { manifest, manifest_bytes, .. })) =
-        engine.graph(recording.id(), subject.policy).await
+        engine.graph(recording, subject.policy).await
     else {
         return Ok(Trail::Unknown);
     };

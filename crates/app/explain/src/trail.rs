@@ -44,7 +44,7 @@ async fn trail(inquiry: &Inquiry<'_>) -> Result<Vec<Leg>, Error> {
     let query =
         Query { sources, sinks, policy: subject.policy, grain: Grain::Byte, ..Query::default() };
     let id = QueryId(rand::random());
-    let mut run = engine.admit_trail(id, recording.id(), query).await?;
+    let mut run = engine.admit_trail(id, *recording, query).await?;
     let (mut text, monitor) = (Vec::new(), run.monitor());
     loop {
         match tokio::time::timeout(REPORT_INTERVAL, run.next()).await {

@@ -28,7 +28,6 @@ const LISTED_BYTES: usize = 3 * excerpt::LISTED_BYTES_MAX as usize;
 /// Takes the rows of a query about branches at the grain of events.
 #[derive(Debug)]
 pub struct DecisionReader {
-    recording: Recording,
     span: Span,
     request: Option<Event>,
     /// Set in place of `request`, if the range covers several inputs that can be the request.
@@ -100,7 +99,6 @@ impl DecisionReader {
             Ok::<_, Error>(last.filter(|event| event.instruction == moment))
         };
         Ok(DecisionReader {
-            recording: recording.clone(),
             span,
             candidates: None,
             request: call_at(Side::Inputs, span.start)?,
@@ -191,6 +189,7 @@ impl DecisionReader {
     /// `codes` is what [`look_up_code`] gives for [`DecisionReader::places`].
     pub fn finish(
         mut self,
+        recording: &Recording,
         codes: Vec<(Address, Code)>,
         cut_short: bool,
     ) -> Result<Decisions, Error> {
@@ -210,7 +209,7 @@ impl DecisionReader {
             });
             line.decisions.0 += decisions;
         }
-        for (suspect, pc) in self.read_suspects()? {
+        for (suspect, pc) in self.read_suspects(recording)? {
             let line = lines.get_mut(&LineKey::of(pc, &code_at(pc)));
             line.expect("each piece of evidence is from a decision").suspects.push(suspect);
         }
@@ -222,7 +221,7 @@ impl DecisionReader {
         let line_count = lines.len() as u32;
         lines.truncate(self.limit);
         let listed = |side, event: Option<Event>| {
-            event.map(|event| excerpt::listed(&self.recording, side, &event)).transpose()
+            event.map(|event| excerpt::listed(recording, side, &event)).transpose()
         };
         let inputs = std::mem::take(&mut self.inputs).into_runs();
         let has_request = holds(&inputs, self.request.map(|request| request.number.0));
@@ -231,7 +230,7 @@ impl DecisionReader {
         Ok(Decisions {
             first_instruction: Big(self.span.start.0),
             last_instruction: Big(self.span.end.0.saturating_sub(1)),
-            candidates: candidates.candidates(&self.recording)?,
+            candidates: candidates.candidates(recording)?,
             across_channels: exchange.is_some_and(|(input, reply)| input.channel != reply.channel),
             request: listed(Side::Inputs, self.request)?,
             reply: listed(Side::Outputs, self.reply)?,
@@ -264,14 +263,14 @@ impl DecisionReader {
     }
 
     /// In order of rank, each with the place of its decision.
-    fn read_suspects(&self) -> Result<Vec<(Suspect, Address)>, Error> {
+    fn read_suspects(&self, recording: &Recording) -> Result<Vec<(Suspect, Address)>, Error> {
         let ranked: BTreeMap<u64, (u32, Evidence)> = (1..)
             .zip(self.likeliest())
             .map(|(rank, (input, evidence))| (input, (rank, evidence)))
             .collect();
         let numbers: Vec<Range> = ranked.keys().copied().map(Range::only).collect();
-        let (mut suspects, mut reader) = (Vec::new(), self.recording.event_bytes(Side::Inputs));
-        for event in self.recording.events_among(Side::Inputs, Grain::Event, &numbers) {
+        let (mut suspects, mut reader) = (Vec::new(), recording.event_bytes(Side::Inputs));
+        for event in recording.events_among(Side::Inputs, Grain::Event, &numbers) {
             let event = event?;
             let (rank, Evidence { without_request, inputs, pc, .. }) = ranked[&event.number.0];
             let shown = excerpt::around(&event, 0);

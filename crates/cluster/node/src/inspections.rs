@@ -11,7 +11,7 @@ use contrail_machine::{
     Address, Instruction, InstructionCount, Observer, Op, Program, Register, Span, Time,
 };
 use contrail_query::Policy;
-use contrail_recording::Recording;
+use contrail_recording::{Recording, RecordingId};
 use contrail_views::{PutAside, PutAsideSearch, VariableError};
 use serde::{Deserialize, Serialize};
 
@@ -147,17 +147,17 @@ impl Observer for DecisionLog {
 }
 
 impl DecisionSites {
-    /// Returns once the replay has reached the span.
+    /// Returns once the replay has reached the span, which must be empty or end within the run.
     pub(crate) async fn find(
         service: &dyn Service,
         user: &str,
-        recording: &Recording,
+        recording: RecordingId,
         span: Span,
     ) -> Result<DecisionSites, ApiError> {
-        let is_empty = ListDecisions(span).batches(recording) == 0;
+        let is_empty = span.start >= span.end;
         let mut batches = inspect(service, user, recording, ListDecisions(span)).await?;
         let first = if is_empty { Ok(Vec::new()) } else { batches.expect_next().await };
-        let first = unless_deleted(service, recording.id(), first.map_err(refusal)).await?;
+        let first = unless_deleted(service, recording, first.map_err(refusal)).await?;
         Ok(DecisionSites { batches, batch: first.into_iter().peekable() })
     }
 
@@ -183,20 +183,20 @@ impl DecisionSites {
 pub(crate) async fn inspect_once<I: Inspection + Sync>(
     service: &dyn Service,
     user: &str,
-    recording: &Recording,
+    recording: RecordingId,
     inspection: I,
 ) -> Result<I::Finding, ApiError> {
     let finding = inspect(service, user, recording, inspection).await?.expect_next().await;
-    unless_deleted(service, recording.id(), finding.map_err(refusal)).await
+    unless_deleted(service, recording, finding.map_err(refusal)).await
 }
 
 async fn inspect<I: Inspection + Sync>(
     service: &dyn Service,
     user: &str,
-    recording: &Recording,
+    recording: RecordingId,
     inspection: I,
 ) -> Result<Findings<I>, ApiError> {
-    service.find_workers(recording.id(), POLICY).await?;
+    service.find_workers(recording, POLICY).await?;
     let inspections = [inspection];
     service
         .engine()
@@ -206,6 +206,6 @@ async fn inspect<I: Inspection + Sync>(
         .map_err(refusal)
 }
 
-fn refusal(failure: Failure) -> ApiError {
+pub(crate) fn refusal(failure: Failure) -> ApiError {
     contrail_explain::Error::Engine(failure).into()
 }

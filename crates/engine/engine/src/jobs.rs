@@ -144,15 +144,16 @@ pub(crate) async fn link(
 /// An inspection usually replays from one checkpoint to at most the next.
 pub(crate) async fn inspect(
     driver: &Driver,
-    recording: &Recording,
+    (id, asker): (RecordingId, Asker),
     policy: Policy,
     requests: Vec<Bytes>,
-) -> Job {
-    let series = series(recording.id(), driver.library.lineage(recording.id()).await, policy);
-    let mut layout = layout(recording, &driver.config);
+) -> Result<Job, Failure> {
+    let series = series(id, driver.library.lineage(id).await, policy);
+    let recording = driver.library.open(id, asker).await.map_err(failure)?;
+    let mut layout = layout(&recording, &driver.config);
     let checkpoints = std::mem::take(&mut layout.checkpoints).len().max(1) as u64;
     let span = Span::new(0, layout.instructions.0 / checkpoints);
-    Job::inspect(series, layout, span, requests)
+    Ok(Job::inspect(series, layout, span, requests))
 }
 
 /// `None` if the recording is no length of a growing run, or adds too little to the one before.

@@ -268,13 +268,14 @@ impl Engine {
     /// They may read the linked graph of `policy`.
     pub async fn inspect<I: Inspection>(
         &self,
-        recording: &Recording,
+        recording: RecordingId,
         policy: Policy,
         inspections: &[I],
         admission: Admission,
     ) -> Result<Findings<I>, Failure> {
         let requests = inspections.iter().map(inspection::encode).collect();
-        let job = jobs::inspect(&self.0, recording, policy, requests).await;
+        let job =
+            jobs::inspect(&self.0, (recording, self.asker(admission)), policy, requests).await?;
         let run = Run::of_job(self, QueryId(rand::random()), job, admission);
         Ok(Findings::new(run.admitted().await?))
     }
@@ -360,6 +361,7 @@ impl Engine {
     }
 
     /// For accepted work. It waits for room, and counts against the user until it is dropped.
+    /// So drop it before waiting for a job.
     pub async fn open(&self, id: RecordingId) -> Result<Recording, Failure> {
         self.0.library.open(id, self.asker(Admission::Granted)).await.map_err(failure)
     }

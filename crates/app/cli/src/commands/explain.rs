@@ -204,7 +204,7 @@ impl Venue {
                 bar.set_message("replaying where the value moved");
             }
         };
-        explainer.explain(recording, request, &report).await.map_err(|error| match error {
+        explainer.explain(recording.id(), request, &report).await.map_err(|error| match error {
             Error::Engine(failure) => local::explain(failure),
             Error::Recording(error) => error.into(),
             _ => error.into(),

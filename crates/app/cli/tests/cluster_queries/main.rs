@@ -16,6 +16,7 @@ mod graphs;
 mod greedy_users;
 mod half_alive;
 mod harness;
+mod heavy_recordings;
 mod links;
 mod on_demand;
 mod rotation;

@@ -25,12 +25,12 @@ async fn site_that_ends_no_job(limits: Limits) -> Site {
     Site::around(cluster, 1).await
 }
 
-async fn jobs(site: &Site) -> u32 {
+pub(crate) async fn jobs(site: &Site) -> u32 {
     let page: LoadPage = site.client.json(|node| node.stream("/v1/cluster/load")).await.unwrap();
     page.nodes.iter().flat_map(|node| &node.load).map(|load| load.queries).sum()
 }
 
-async fn user(site: &Site, name: &str) -> Client {
+pub(crate) async fn user(site: &Site, name: &str) -> Client {
     site.through_as(0, &site.token_for(name).await.secret)
 }
 

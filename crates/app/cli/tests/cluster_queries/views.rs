@@ -49,7 +49,7 @@ async fn executors_make_the_views_of_a_crash_a_variable_and_decisions() {
             reader.add_line(line, |moment: InstructionCount| locator.pc_at(moment)).unwrap();
         }
         let codes = contrail_views::look_up_code(&recording, &reader.places());
-        reader.finish(codes, false).unwrap()
+        reader.finish(&recording, codes, false).unwrap()
     });
     assert!(decisions.decisions.0 > 1000, "{decisions:?}");
     let query = site.client.submit(&id.to_string(), &query).await.unwrap().id;

@@ -78,7 +78,7 @@ impl Bench {
     fn explain(&self, source: u64, sink: u64, policy: Policy) -> Result<Explanation, Error> {
         let request =
             ExplanationRequest { input_position: Big(source), output_position: Big(sink), policy };
-        self.runtime.block_on(self.explainer.explain(&self.recording, request, &|_| ()))
+        self.runtime.block_on(self.explainer.explain(self.recording.id(), request, &|_| ()))
     }
 }
 

@@ -2,9 +2,13 @@
 //!
 //! Each user who holds a recording is charged its whole weight, and may hold no more than stays
 //! free. A recording that nobody holds is kept only until its room is needed.
+//!
+//! Holds are short, but a user can overlap them for ever. So whoever is kept out by others gets a
+//! [`Ticket`], and later holds of heavy recordings must leave room for the oldest ticket.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use contrail_recording::{Error, Recording, RecordingId};
 use futures::future::{BoxFuture, Shared};
@@ -13,16 +17,23 @@ use tokio::time::Instant;
 
 /// However light they are, so that one request to etcd can ask about them all.
 pub(super) const KEPT_MAX: usize = 64;
+/// A request that is refused is told to come again after a second.
+const TICKET_KEPT_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Ledger {
     capacity_bytes: u64,
+    /// What a load takes beyond its limit.
+    buffer_bytes: u64,
     reserve: Reserve,
     places: Mutex<HashMap<Key, Place>>,
+    /// The oldest first, and one for each user at most. It is locked after `places`.
+    tickets: Mutex<Vec<Ticket>>,
     pub(super) changed: Notify,
 }
 
 /// The last of the room, which is only for recordings that are loaded within `limit_bytes`.
+/// Others borrow it for the buffers of their loads.
 #[derive(Debug)]
 pub(super) struct Reserve {
     pub(super) bytes: u64,
@@ -39,6 +50,14 @@ pub(super) struct Hold {
     ledger: Arc<Ledger>,
     key: Key,
     user: u64,
+}
+
+/// A user's place in the line for heavy recordings.
+#[derive(Debug)]
+struct Ticket {
+    user: u64,
+    bytes: u64,
+    asked_at: Instant,
 }
 
 #[derive(Debug)]
@@ -60,24 +79,25 @@ enum Stage {
 }
 
 impl Ledger {
-    pub(super) fn new(capacity_bytes: u64, reserve: Reserve) -> Arc<Ledger> {
-        let (places, changed) = Default::default();
-        Arc::new(Ledger { capacity_bytes, reserve, places, changed })
+    pub(super) fn new(capacity_bytes: u64, buffer_bytes: u64, reserve: Reserve) -> Arc<Ledger> {
+        assert!(reserve.bytes >= reserve.limit_bytes + buffer_bytes, "a light load must fit");
+        let (places, tickets, changed) = Default::default();
+        Arc::new(Ledger { capacity_bytes, buffer_bytes, reserve, places, tickets, changed })
     }
 
-    /// `None` if the user has no room. If the recording must be loaded, that is charged `load_bytes`,
-    /// and `begin` gets a hold of its own, which it must [settle](Hold::settle).
+    /// `None` if the user has no room. If the recording must be loaded, that is charged its limit and
+    /// its buffers, and `begin` gets a hold of its own, which it must [settle](Hold::settle).
     pub(super) fn try_hold(
         self: &Arc<Self>,
         (key, user): (Key, u64),
-        load_bytes: u64,
         begin: impl FnOnce(Hold) -> Load,
     ) -> Option<(Hold, Load)> {
         let places = &mut *self.places.lock().unwrap();
         let known = places.get(&key).filter(|place| place.stage != Stage::Failed);
-        let (is_known, bytes) = (known.is_some(), known.map_or(load_bytes, |place| place.bytes));
+        let (is_known, bytes) =
+            (known.is_some(), known.map_or(key.1 + self.buffer_bytes, |place| place.bytes));
         let is_held = known.is_some_and(|place| place.holders.contains_key(&user));
-        if !is_held && !self.has_room(places, (key, user), bytes) {
+        if !self.admits(places, (key, user), bytes, is_held) {
             return None;
         }
         let hold = || Hold { ledger: self.clone(), key, user };
@@ -92,6 +112,15 @@ impl Ledger {
         let load = place.load.clone();
         self.evict(places);
         Some((hold(), load))
+    }
+
+    /// For a user who has had a turn.
+    pub(super) fn return_ticket(&self, user: u64) {
+        let mut tickets = self.tickets.lock().unwrap();
+        if let Some(place) = tickets.iter().position(|ticket| ticket.user == user) {
+            tickets.remove(place);
+            self.changed.notify_waiters();
+        }
     }
 
     /// The highest within which the recording is open or being loaded.
@@ -120,15 +149,43 @@ impl Ledger {
     }
 
     /// A user who holds nothing else may take all that is free, or nobody could take a large amount.
-    fn has_room(&self, places: &HashMap<Key, Place>, (key, user): (Key, u64), bytes: u64) -> bool {
-        let (mut in_use, mut own) = (bytes, 0);
+    fn admits(
+        &self,
+        places: &HashMap<Key, Place>,
+        (key @ (_, limit_bytes), user): (Key, u64),
+        bytes: u64,
+        is_held: bool,
+    ) -> bool {
+        let (mut in_use, mut own) = (0, 0);
         for (_, place) in places.iter().filter(|(other, _)| **other != key) {
             in_use += if place.holders.is_empty() { 0 } else { place.bytes };
             own += if place.holders.contains_key(&user) { place.bytes } else { 0 };
         }
-        let fits = |stays_free| own == 0 || own + bytes <= stays_free;
-        let withheld = if key.1 > self.reserve.limit_bytes { self.reserve.bytes } else { 0 };
-        self.capacity_bytes.checked_sub(in_use + withheld).is_some_and(fits)
+        let fits = |wanted: u64| {
+            let stays_free = self.capacity_bytes.checked_sub(in_use + wanted);
+            stays_free.is_some_and(|stays_free| own == 0 || own + bytes <= stays_free)
+        };
+        if limit_bytes <= self.reserve.limit_bytes {
+            return is_held || fits(bytes);
+        }
+        let mut tickets = self.tickets.lock().unwrap();
+        tickets.retain(|ticket| ticket.asked_at.elapsed() < TICKET_KEPT_FOR);
+        let ahead = tickets.first().filter(|first| first.user != user).map(|first| first.bytes);
+        let kept_bytes = bytes.min(limit_bytes);
+        if (is_held && ahead.is_none())
+            || fits(kept_bytes + self.reserve.bytes + ahead.unwrap_or(0))
+        {
+            return true;
+        }
+        // A user whose own holds are in the way must not keep room from others meanwhile.
+        if own == 0 && !is_held {
+            let ticket = Ticket { user, bytes: kept_bytes, asked_at: Instant::now() };
+            match tickets.iter_mut().find(|ticket| ticket.user == user) {
+                Some(earlier) => *earlier = ticket,
+                None => tickets.push(ticket),
+            }
+        }
+        false
     }
 
     fn evict(&self, places: &mut HashMap<Key, Place>) {

@@ -3,6 +3,8 @@
 //! Whoever opens one pays before it is loaded, and until the last clone is dropped. Only requests and
 //! the planning of jobs open recordings. A worker's task takes [`Shelf::objects`], and its executor
 //! opens those within the task's own memory, so no task ever waits for room here.
+//!
+//! Nobody may wait for a job or an answer while holding a recording: that work may need its room.
 
 mod ledger;
 mod objects;
@@ -28,14 +30,13 @@ const LINEAGE_KEPT_FOR: Duration = Duration::from_secs(600);
 const DELETION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 /// Planning holds a recording for less than this.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(1);
-/// The memory has this many parts: for the heaviest recording, a second user's, a load's buffers, and light ones.
-const PARTS: u64 = 2 * PARTS_OF_THE_HEAVIEST + 1 + PARTS_FOR_LIGHT_ONES;
+/// The memory has this many parts. They hold two of the heaviest recordings and a middling one,
+/// and the rest is only for light ones.
+const PARTS: u64 = 11;
 const PARTS_OF_THE_HEAVIEST: u64 = 4;
-/// Only recordings within the first limit get these, or two users could keep all others out.
-const PARTS_FOR_LIGHT_ONES: u64 = 2;
 /// A recording's weight is known only once it is loaded. So it is loaded within these parts of the
-/// heaviest, one after another.
-const LIMIT_DIVISORS: [u64; 3] = [8, 2, 1];
+/// heaviest, one after another: as a light one, a middling one, and a heavy one.
+const LIMIT_DIVISORS: [u64; 3] = [8, 3, 1];
 
 /// Recordings are weighed by [`Recording::memory_bytes`]. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -43,7 +44,8 @@ pub struct Shelf {
     source: Arc<Source>,
     ledger: Arc<Ledger>,
     lineages: moka::future::Cache<RecordingId, Option<Lineage>>,
-    part_bytes: u64,
+    /// By [`LIMIT_DIVISORS`].
+    limits_bytes: [u64; 3],
     user: u64,
 }
 
@@ -52,15 +54,14 @@ impl Shelf {
     pub fn new(catalog: Catalog, chunks: ChunkCache, cores: u32, memory_bytes: u64) -> Shelf {
         let lineages = moka::future::Cache::builder().max_capacity(LINEAGES_MAX);
         let part_bytes = memory_bytes / PARTS;
-        let reserve = Reserve {
-            bytes: part_bytes * PARTS_FOR_LIGHT_ONES,
-            limit_bytes: part_bytes * PARTS_OF_THE_HEAVIEST / LIMIT_DIVISORS[0],
-        };
+        let limits_bytes @ [light, middling, heavy] =
+            LIMIT_DIVISORS.map(|divisor| part_bytes * PARTS_OF_THE_HEAVIEST / divisor);
+        let reserve = Reserve { bytes: memory_bytes - 2 * heavy - middling, limit_bytes: light };
         Shelf {
             source: Source::new(catalog, chunks, cores),
-            ledger: Ledger::new(memory_bytes, reserve),
+            ledger: Ledger::new(memory_bytes, part_bytes, reserve),
             lineages: lineages.time_to_idle(LINEAGE_KEPT_FOR).build(),
-            part_bytes,
+            limits_bytes,
             user: 0,
         }
     }
@@ -84,18 +85,22 @@ impl Shelf {
     /// Fails as [`Error::NoRoom`] if the user's share stays full. A recording that is kept may open
     /// even after its deletion: it is [`exists`](crate::exists) that keeps new queries off it.
     pub async fn open(&self, id: RecordingId) -> Result<Recording, Error> {
-        for divisor in LIMIT_DIVISORS {
-            let limit_bytes = self.part_bytes * PARTS_OF_THE_HEAVIEST / divisor;
+        let [light_bytes, _, heaviest_bytes] = self.limits_bytes;
+        for limit_bytes in self.limits_bytes {
             if self.ledger.limit_of(id) > Some(limit_bytes) {
                 continue;
             }
             let (hold, load) = self.hold((id, limit_bytes)).await?;
-            match load.await {
-                Err(Error::TooLarge { .. }) if divisor > 1 => {}
-                loaded => return Ok(loaded?.holding(Arc::new(hold))),
+            let loaded = load.await;
+            if matches!(loaded, Err(Error::TooLarge { .. })) && limit_bytes < heaviest_bytes {
+                continue;
             }
+            if limit_bytes > light_bytes {
+                self.ledger.return_ticket(self.user);
+            }
+            return Ok(loaded?.holding(Arc::new(hold)));
         }
-        unreachable!("the last divisor is 1");
+        unreachable!("the last limit is that of the heaviest");
     }
 
     /// For work that has been accepted, and so waits for its room. It cannot wait for ever: a user
@@ -116,13 +121,12 @@ impl Shelf {
         Ok(objects.into_store())
     }
 
-    async fn hold(&self, key @ (_, limit_bytes): Key) -> Result<(Hold, Load), Error> {
-        let (load_bytes, begin) =
-            (limit_bytes + self.part_bytes, |hold| self.begin_load(key, hold));
+    async fn hold(&self, key: Key) -> Result<(Hold, Load), Error> {
+        let begin = |hold| self.begin_load(key, hold);
         let wait = || async {
             loop {
                 let changed = self.ledger.changed.notified();
-                match self.ledger.try_hold((key, self.user), load_bytes, begin) {
+                match self.ledger.try_hold((key, self.user), begin) {
                     Some(held) => return held,
                     None => changed.await,
                 }

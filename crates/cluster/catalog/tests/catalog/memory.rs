@@ -127,20 +127,41 @@ async fn users_who_hold_heavy_recordings_leave_room_for_a_light_one() {
     shelf.for_user(0).open(light.id).await.unwrap();
 }
 
-#[test]
-fn two_users_who_hold_heavy_recordings_leave_room_for_one_of_a_quarter_the_weight() {
-    let outcome = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let Fixture { catalog, .. } = &Fixture::start().await;
-        let heavy = upload_programs(catalog, 2, 4 << 20).await;
-        let middling = upload_programs(catalog, 1, 1 << 20).await[0].id;
-        let weight = shelf(catalog, 1 << 30).0.open(heavy[0].id).await.unwrap().memory_bytes();
-        let (shelf, _folder) = shelf(catalog, Shelf::memory_for(weight + 4096));
+#[tokio::test(flavor = "multi_thread")]
+async fn two_users_who_hold_heavy_recordings_leave_room_for_one_of_a_quarter_the_weight() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let heavy = upload_programs(catalog, 2, 4 << 20).await;
+    let middling = upload_programs(catalog, 1, 1 << 20).await[0].id;
+    let weight = shelf(catalog, 1 << 30).0.open(heavy[0].id).await.unwrap().memory_bytes();
+    let (shelf, _folder) = shelf(catalog, Shelf::memory_for(weight + 4096));
 
-        let _first = shelf.for_user(1).open(heavy[0].id).await.unwrap();
-        let _second = shelf.for_user(2).open(heavy[1].id).await.unwrap();
-        shelf.for_user(3).open(middling).await.map(drop)
-    });
-    contrail_testkit::open_bug("S158", "NoRoom", || outcome.unwrap());
+    let _first = shelf.for_user(1).open(heavy[0].id).await.unwrap();
+    let _second = shelf.for_user(2).open(heavy[1].id).await.unwrap();
+    shelf.for_user(3).open(middling).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_users_whose_holds_overlap_cannot_keep_a_third_from_a_heavy_recording() {
+    /// By then the third has been refused many times, for a second each.
+    const ROUNDS_MAX: usize = 20;
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let heavy = upload_programs(catalog, 3, 4 << 20).await;
+    let weight = shelf(catalog, 1 << 30).0.open(heavy[0].id).await.unwrap().memory_bytes();
+    let (shelf, _folder) = shelf(catalog, Shelf::memory_for(weight + 4096));
+    let open = async |user: usize| shelf.for_user(user as u64).open(heavy[user].id).await.ok();
+
+    let mut held = [open(0).await, open(1).await];
+    assert!(held.iter().all(Option::is_some));
+    for _ in 0..ROUNDS_MAX {
+        if open(2).await.is_some() {
+            return;
+        }
+        // Each lets go only after asking again.
+        for (user, held) in held.iter_mut().enumerate() {
+            *held = open(user).await;
+        }
+    }
+    panic!("the third never had a turn");
 }
 
 #[tokio::test(flavor = "multi_thread")]

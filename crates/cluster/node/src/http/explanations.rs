@@ -28,9 +28,9 @@ async fn explain(
 ) -> Result<Json<Explanation>, ApiError> {
     let _turn = (service.quotas().explanations.try_take(&token.user, 1))
         .map_err(|refusal| ApiError::busy(refusal, 1))?;
-    let recording = service.open(&token.user, parse("recording ID", &id)?).await?;
-    service.find_workers(recording.id(), request.policy).await?;
+    let recording = service.open(&token.user, parse("recording ID", &id)?).await?.id();
+    service.find_workers(recording, request.policy).await?;
     let explainer = Explainer::new(service.engine().for_user(&token.user));
-    let outcome = explainer.explain(&recording, request, &|_| ()).await.map_err(ApiError::from);
-    unless_deleted(&*service, recording.id(), outcome).await.map(Json)
+    let outcome = explainer.explain(recording, request, &|_| ()).await.map_err(ApiError::from);
+    unless_deleted(&*service, recording, outcome).await.map(Json)
 }

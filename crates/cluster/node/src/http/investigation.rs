@@ -8,14 +8,15 @@ use contrail_api::{
     AnswerEvents, AnswerEventsRequest, ApiError, Big, Crash, Decisions, ErrorCode, ReplyRequest,
     RequestOfReply, Variable, VariableRequest,
 };
-use contrail_machine::{Event, EventNumber, Time};
+use contrail_machine::{Event, EventNumber, Span, Time};
 use contrail_query::{Grain, Observed};
-use contrail_recording::{Recording, Side};
+use contrail_recording::Side;
 use contrail_views::{DecisionReader, Ends, PutAsideSearch, Reach, Request, Sifting, Stop};
+use tokio::runtime::Handle;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
-use super::views::{Inspector, Reading, Turn, searched_text, side_of};
+use super::views::{Closed, Inspector, Reading, Turn, searched_text, side_of};
 use super::{Shared, SharedRoutes};
 use crate::inspections::{
     DecisionSites, FindCrash, FindPutAside, LookUpCode, ReadVariable, inspect_once,
@@ -47,8 +48,8 @@ async fn crash(
     Path(id): Path<String>,
 ) -> Result<Json<Crash>, ApiError> {
     let turn = Turn::wait_to_inspect(&*service, caller).await?;
-    let recording = turn.open(&*service, &id).await?;
-    let crash = inspect_once(&*service, turn.user(), &recording, FindCrash).await?.0;
+    let recording = turn.open(&*service, &id).await?.id();
+    let crash = inspect_once(&*service, turn.user(), recording, FindCrash).await?.0;
     let no_fault = || ApiError::new(ErrorCode::UnknownEvent, "the run did not end in a fault");
     crash.map(Json).ok_or_else(no_fault)
 }
@@ -64,9 +65,9 @@ async fn variable(
     Parameters(VariableRequest { name, time }): Parameters<VariableRequest>,
 ) -> Result<Json<Variable>, ApiError> {
     let turn = Turn::wait_to_inspect(&*service, caller).await?;
-    let recording = turn.open(&*service, &id).await?;
+    let recording = turn.open(&*service, &id).await?.id();
     let inspection = ReadVariable { name, time: time.map(|time| Time(time.0)) };
-    let variable = inspect_once(&*service, turn.user(), &recording, inspection).await?.0;
+    let variable = inspect_once(&*service, turn.user(), recording, inspection).await?.0;
     variable.map(Json).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
 }
 
@@ -81,38 +82,37 @@ async fn request_of_reply(
     Parameters(ReplyRequest { last_only }): Parameters<ReplyRequest>,
 ) -> Result<Json<RequestOfReply>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
-    let recording = turn.open(&*service, &id).await?;
+    let recording = turn.open_and_close(&*service, &id).await?;
     let inspector = turn.inspector(service.clone());
-    turn.make(&*service, recording.id(), move || {
+    turn.make(&*service, recording.id, move || {
         let missing =
             || ApiError::new(ErrorCode::UnknownEvent, format!("there is no output {number}"));
-        let reply = recording.event(Side::Outputs, EventNumber(number)).map_err(unreadable)?;
+        let reply =
+            recording.open()?.event(Side::Outputs, EventNumber(number)).map_err(unreadable)?;
         let reply = reply.ok_or_else(missing)?;
         let request = if last_only == Some(true) {
-            let counted = contrail_views::request_of(&recording, reply, Reach::VIEW);
+            let counted = contrail_views::request_of(&recording.open()?, reply, Reach::VIEW);
             Request::CutShort { last: counted.map_err(unreadable)?.last() }
         } else {
             find_request(&inspector, &recording, reply)?
         };
-        contrail_views::describe_reply(&recording, reply, request).map_err(unreadable)
+        contrail_views::describe_reply(&recording.open()?, reply, request).map_err(unreadable)
     })
     .await
 }
 
 /// Blocks, and may need an executor.
-fn find_request(
-    inspector: &Inspector,
-    recording: &Recording,
-    reply: Event,
-) -> Result<Request, ApiError> {
-    let counted = contrail_views::request_of(recording, reply, Reach::VIEW).map_err(unreadable)?;
-    let Some(search) = PutAsideSearch::new(recording, reply, counted).map_err(unreadable)? else {
+fn find_request(inspector: &Inspector, closed: &Closed, reply: Event) -> Result<Request, ApiError> {
+    let recording = closed.open()?;
+    let counted = contrail_views::request_of(&recording, reply, Reach::VIEW).map_err(unreadable)?;
+    let Some(search) = PutAsideSearch::new(&recording, reply, counted).map_err(unreadable)? else {
         return Ok(counted);
     };
+    drop(recording);
     let Inspector { service, user, .. } = inspector;
     let put_aside =
-        inspector.wait_aside(inspect_once(&**service, user, recording, FindPutAside(search)))?;
-    counted.including(put_aside, recording).map_err(unreadable)
+        inspector.wait_aside(inspect_once(&**service, user, closed.id, FindPutAside(search)))?;
+    counted.including(put_aside, &closed.open()?).map_err(unreadable)
 }
 
 /// The inputs or the outputs of an answer, searched, sorted and grouped.
@@ -129,10 +129,11 @@ async fn answer_events(
     let (side, contains): (Side, _) = (side_of(side), searched_text(contains)?);
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, &id, None, &turn).await?;
-    let backward = contrail_views::is_backward(&reading.recording, &reading.query).await;
-    turn.make(&*service, reading.recording.id(), move || {
+    turn.make(&*service, reading.recording.id, move || {
         let mut ends = Ends::default();
         let stop = reading.feed(&mut ends)?;
+        let (recording, query) = (&reading.recording.open()?, &reading.query);
+        let backward = Handle::current().block_on(contrail_views::is_backward(recording, query));
         let (order, deadline) =
             (order.unwrap_or_default(), Some(Instant::now() + SIFTING_TIME_MAX));
         let sifting = Sifting {
@@ -143,7 +144,6 @@ async fn answer_events(
             deadline,
             event_bytes_max: Some(SIFTED_EVENT_BYTES_MAX),
         };
-        let Reading { recording, query, .. } = &reading;
         let view = |backward| ends.into_view(recording, query, (side, &sifting), stop, backward);
         backward.and_then(view).map_err(unreadable)
     })
@@ -169,19 +169,17 @@ async fn answer_decisions(
         return Err(malformed("this query is not about `branches` at the grain of events"));
     };
     let inspector = turn.inspector(service.clone());
-    turn.make(&*service, reading.recording.id(), move || {
-        let mut reader =
-            DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;
+    turn.make(&*service, reading.recording.id, move || {
+        let (id, recording) = (reading.recording.id, reading.recording.open()?);
+        let mut reader = DecisionReader::new(&recording, span, LISTED_MAX).map_err(unreadable)?;
+        let span =
+            Span { end: span.end.min(recording.facts().instructions).max(span.start), ..span };
+        drop(recording);
         if let Some(reply) = reader.reply() {
             reader.consider(find_request(&inspector, &reading.recording, reply)?);
         }
         let Inspector { service, user, interest, .. } = &inspector;
-        let mut sites = inspector.wait_aside(DecisionSites::find(
-            &**service,
-            user,
-            &reading.recording,
-            span,
-        ))?;
+        let mut sites = inspector.wait_aside(DecisionSites::find(&**service, user, id, span))?;
         let mut wants_more = Ok(true);
         let stop = reading.feed(&mut |line: &str| {
             wants_more = reader.add_line(line, |moment| sites.pc_at(moment, interest));
@@ -190,9 +188,9 @@ async fn answer_decisions(
         wants_more?;
         // Its executor is given back before the next is asked for.
         drop(sites);
-        let codes = inspect_once(&**service, user, &reading.recording, LookUpCode(reader.places()));
+        let codes = inspect_once(&**service, user, id, LookUpCode(reader.places()));
         let codes = interest.block_on(codes)??.0;
-        reader.finish(codes, stop != Stop::End).map_err(unreadable)
+        reader.finish(&reading.recording.open()?, codes, stop != Stop::End).map_err(unreadable)
     })
     .await
 }

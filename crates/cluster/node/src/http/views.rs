@@ -1,4 +1,7 @@
 //! Routes that show a recording and an answer a little at a time, for the web page.
+//!
+//! A view has its recording open only while it reads that, and never while it waits for an executor
+//! or for rows. Such a wait can take minutes, and may be for work that needs the recording's room.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -11,6 +14,7 @@ use contrail_api::{
     Excerpt, ExcerptRequest, Note, Picture, PictureRequest, QueryState, SinkRange, Timeline,
     TimelineRequest, Token,
 };
+use contrail_engine::Engine;
 use contrail_machine::EventNumber;
 use contrail_peers::Piece;
 use contrail_query::{Grain, Observed, Query, Range};
@@ -23,6 +27,7 @@ use super::extract::{Caller, Parameters, Path, malformed};
 use super::queries::parse_id;
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
+use crate::inspections::refusal;
 use crate::interest::Interest;
 use crate::quota::{FairPool, Permit, RowMemory};
 use crate::service::{Pieces, Service, unless_deleted, unreadable};
@@ -49,9 +54,17 @@ pub(super) struct Inspector {
     slot: Arc<Mutex<Permit>>,
 }
 
+/// A recording that a view has been allowed to open, and has closed again.
+#[derive(Clone)]
+pub(super) struct Closed {
+    pub(super) id: RecordingId,
+    engine: Engine,
+    interest: Interest,
+}
+
 /// An answer, from some row on, and what is needed to tell it in events.
 pub(super) struct Reading {
-    pub(super) recording: Recording,
+    pub(super) recording: Closed,
     pub(super) query: Query,
     pieces: Pieces,
     is_running: bool,
@@ -152,11 +165,11 @@ async fn answer_page(
 ) -> Result<Json<AnswerPage>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, &id, request.first_sink, &turn).await?;
-    turn.make(&*service, reading.recording.id(), move || {
+    turn.make(&*service, reading.recording.id, move || {
         let mut reader = PageReader::new(reading.grain_of_outputs()?);
         let stop = reading.feed(&mut reader)?;
         let first_source = request.first_source.unwrap_or_default().0;
-        reader.finish(&reading.recording, first_source, stop).map_err(unreadable)
+        reader.finish(&reading.recording.open()?, first_source, stop).map_err(unreadable)
     })
     .await
 }
@@ -173,10 +186,10 @@ async fn answer_picture(
 ) -> Result<Json<Picture>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, &id, first_sink, &turn).await?;
-    turn.make(&*service, reading.recording.id(), move || {
+    turn.make(&*service, reading.recording.id, move || {
         let (mut reader, grain) = (PictureReader::default(), reading.grain_of_outputs()?);
         let stop = reading.feed(&mut reader)?;
-        reader.finish(&reading.recording, grain, stop).map_err(unreadable)
+        reader.finish(&reading.recording.open()?, grain, stop).map_err(unreadable)
     })
     .await
 }
@@ -194,7 +207,7 @@ impl Reading {
         let status = service.status(id).await?;
         let after = first_sink.and_then(|first| first.0.checked_sub(1)).map(Big);
         Ok(Reading {
-            recording: turn.open(service, &status.recording).await?,
+            recording: turn.open_and_close(service, &status.recording).await?,
             query: status.query.parse().map_err(malformed)?,
             pieces: service
                 .results(&turn.token, id, SinkRange { after, through: None }, memory)
@@ -240,6 +253,14 @@ impl Reading {
     }
 }
 
+impl Closed {
+    /// Blocks, and waits for room.
+    pub(super) fn open(&self) -> Result<Recording, ApiError> {
+        let recording = self.interest.block_on(self.engine.open(self.id))?.map_err(refusal)?;
+        Ok(self.interest.limit(recording))
+    }
+}
+
 impl Turn {
     pub(super) async fn wait(service: &dyn Service, caller: Caller) -> Result<Turn, ApiError> {
         Turn::wait_in(&service.quotas().views, caller).await
@@ -274,6 +295,16 @@ impl Turn {
         id: &str,
     ) -> Result<Recording, ApiError> {
         Ok(self.interest.limit(service.open(&self.token.user, parse("recording ID", id)?).await?))
+    }
+
+    /// For a view that has waits. It is refused here if there is no room, before it has done any work.
+    pub(super) async fn open_and_close(
+        &self,
+        service: &dyn Service,
+        id: &str,
+    ) -> Result<Closed, ApiError> {
+        let (id, interest) = (self.open(service, id).await?.id(), self.interest.clone());
+        Ok(Closed { id, engine: service.engine().for_user(self.user()), interest })
     }
 
     /// If the client goes away, the thread keeps the turn until its next read or wait, which fails.
