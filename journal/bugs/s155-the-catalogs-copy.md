@@ -1,4 +1,6 @@
-# S155. A node's copy of the catalog, and parsed manifests, count nowhere
+# S155. A node's copy of the catalog, and parsed manifests, counted nowhere
+
+## The catalog
 
 **How it showed.** Found by reading. Each node keeps the whole catalog for lists and new uploads. Only each user's part had a limit, so 300 users could make it take gigabytes.
 
@@ -11,9 +13,21 @@ A deleted claim stays in the copy until it has been cleaned away, and does not c
 
 As in every pool, enough users can fill this one: five who take all that they may keep an account with 1,000 recordings from uploading, until an administrator deletes theirs or raises the setting.
 
-**Still open.** An upload pays for its manifest's bytes, but not for their parsed form. Nor does a read of a saved manifest, for the names of its chunks or for an earlier length. A block of the index has 168 bytes in memory
-and about 60 in a manifest, is copied once as it is parsed, and saving a length makes and parses the length before it too. Two uploads of 31 MiB at once took a front from 0.04 to 0.84 GiB. The pool of bodies, the two loads of
-names and the lines of [S157](s157-restores-read-without-limit.md) bound how many there are. `the_plan_has_room_for_the_manifests_that_requests_parse` is expected to fail.
+## Manifests
 
-**Ways that do not work.** One such request needs about 400 MiB, and a node of 4 GiB has under 200 MiB before its engine is at its least. So neither a pool of its own nor the room for open recordings can hold even one.
-A lower limit on manifests would refuse what the format allows, and leave those that are saved already. What remains is to check and cut a manifest in its stored form, without building its lists.
+**How it showed.** Two uploads of forged manifests of 31 MiB took a front from 0.04 to 0.84 GiB. In the tests below, saving one took 216 MiB beside its own bytes, and four reads of an earlier length took 530.
+
+**Cause.** An upload paid for its manifest's bytes, but not for their parsed form. A block of the index has 168 bytes in memory and about 60 in a manifest. It was copied as it was parsed, and saving a length made and
+parsed the length before it too. Nobody paid for reading a saved manifest. Each tiny manifest that claimed to continue a large one had that read whole.
+
+**Fix.** A `Manifest` is its stored bytes and where their lists begin (`engine/recording/src/stored_list.rs`). It is checked, cut and hashed one entry at a time, and a set of its chunks is a list of offsets. So saving one
+takes half its size again, which the request pays from the pool of bodies. Only an open recording decodes the lists, once it knows that they fit. Every read of a stored manifest asks for its size and takes a turn
+(`cluster/catalog/src/turns.rs`), and `MemoryPlan` has room for all turns. The names of a task's chunks are found within the task's reservation, before its executor uses that.
+
+**Tests.** The three of `cluster/catalog/tests/catalog/large_manifests.rs`, which all failed before. Two count what the allocator hands out. They replace a test of the plan's sums, which no fix could have made pass.
+
+**Cost.** The turns have 102 MiB. A quarter of the cache of chunks in memory goes to that, and the engine of a 4 GiB node has 86 MiB less. A read of a manifest takes one more request to the store.
+Manifests of over 2 MiB are read one at a time, in order of arrival, so a user who has one can delay others who do. An open recording weighs its stored manifest too. No format has changed.
+
+**Ways that do not work.** No pool of a 4 GiB node could hold what one request took. Limits on counts gain only a half: an honest run with 100,000 lengths has 200,000 blocks, where a forger can have 550,000.
+A lower limit on manifests would refuse what the format allows, and leave those that are saved already.

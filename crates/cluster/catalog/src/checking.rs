@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use contrail_etcd::{DeleteOptions, PutOptions, TxnOp};
-use contrail_recording::ChunkHash;
+use contrail_recording::{Chunk, ChunkHash};
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -49,8 +49,8 @@ impl Catalog {
         stored.sort();
         let key = check_key(upload, folder);
         let mut progress = Progress { sound_through: None, ..self.progress(&key).await? };
-        let verdicts = self.take_step(folder, None, &stored).await?;
-        progress.advance(&stored, &verdicts);
+        let verdicts = self.take_step(folder, None, stored.len(), |place| stored[place]).await?;
+        progress.advance(|place| stored[place], &verdicts);
         self.save_progress(&key, progress).await?;
         let unreached = std::iter::repeat(!progress.has_found_damage);
         let judged = stored.into_iter().zip(verdicts.into_iter().chain(unreached));
@@ -67,18 +67,16 @@ impl Catalog {
     ) -> Result<(), Error> {
         let (key, total) = (check_key(upload, folder), contents.chunks.len());
         let mut progress = self.progress(&key).await?;
-        let hashes = contents.chunks.iter().map(|chunk| chunk.hash);
-        let left = Vec::from_iter(hashes.filter(|hash| Some(hash.0) > progress.sound_through));
+        let is_done = |chunk: &Chunk| Some(chunk.hash.0) <= progress.sound_through;
+        let done = contents.chunks.iter().take_while(is_done).count();
+        let hash_at = |place| contents.chunks.get(done + place).hash;
         let copy = (upload != folder).then_some(upload);
-        let verdicts = self.take_step(folder, copy, &left).await?;
-        let bad = left.iter().zip(&verdicts).filter(|(_, is_sound)| !**is_sound);
-        let missing = Vec::from_iter(bad.map(|(hash, _)| *hash));
-        progress.advance(&left, &verdicts);
+        let verdicts = self.take_step(folder, copy, total - done, hash_at).await?;
+        progress.advance(hash_at, &verdicts);
         self.save_progress(&key, progress).await?;
-        if !missing.is_empty() {
-            return Err(Error::Incomplete { missing, total });
-        }
-        match left.len() - verdicts.len() {
+        let bad = (0..verdicts.len()).filter(|&place| !verdicts[place]);
+        Error::unless_complete(bad.map(hash_at), total)?;
+        match total - done - verdicts.len() {
             0 => Ok(()),
             left => Err(Error::Checking { left, total }),
         }
@@ -95,10 +93,12 @@ impl Catalog {
         &self,
         folder: UploadId,
         copy: Option<UploadId>,
-        hashes: &[ChunkHash],
+        count: usize,
+        hash_at: impl Fn(usize) -> ChunkHash,
     ) -> Result<Vec<bool>, Error> {
         let (began, mut verdicts) = (Instant::now(), Vec::new());
-        let checks = stream::iter(hashes.to_vec()).map(|hash| self.mend_chunk(folder, copy, hash));
+        let checks =
+            stream::iter(0..count).map(|place| self.mend_chunk(folder, copy, hash_at(place)));
         let mut checks = checks.buffered(READS_PER_REQUEST);
         while let Some(verdict) = checks.next().await {
             verdicts.push(verdict?);
@@ -163,9 +163,9 @@ impl Catalog {
 
 impl Progress {
     /// Stops before the first bad chunk, so that the next step looks at that one again.
-    fn advance(&mut self, hashes: &[ChunkHash], verdicts: &[bool]) {
-        let sound = hashes.iter().zip(verdicts).take_while(|(_, is_sound)| **is_sound);
-        self.sound_through = sound.last().map(|(hash, _)| hash.0).or(self.sound_through);
+    fn advance(&mut self, hash_at: impl Fn(usize) -> ChunkHash, verdicts: &[bool]) {
+        let last_sound = (0..verdicts.len()).take_while(|&place| verdicts[place]).last();
+        self.sound_through = last_sound.map(|place| hash_at(place).0).or(self.sound_through);
         self.has_found_damage |= verdicts.contains(&false);
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use object_store::prefix::PrefixStore;
 
 use crate::state::{Folder, Length, Stage, length_key, put};
+use crate::turns::Turn;
 use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId};
 
@@ -37,8 +38,11 @@ impl Catalog {
     pub(crate) async fn mend_date(&self, name: UploadId) -> Result<(), Error> {
         let Some(folder) = self.folder(name).await? else { return Ok(()) };
         let Some(newest) = folder.value.doubtful_date() else { return Ok(()) };
-        let Some(manifest) = self.manifest_in(name, newest).await? else { return Ok(()) };
-        let contents = Contents::parse(manifest).await?;
+        let mut turn = Turn::default();
+        let Some(manifest) = self.manifest_in(name, newest, &mut turn).await? else {
+            return Ok(());
+        };
+        let contents = Contents::parse_in(manifest, turn).await?;
         if contents.id != newest.id {
             return Ok(());
         }

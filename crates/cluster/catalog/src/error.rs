@@ -23,12 +23,10 @@ pub enum Error {
     #[error("upload {upload} is saved already, and its manifest does not name chunk {chunk}")]
     ForeignChunk { upload: UploadId, chunk: ChunkHash },
     #[error(
-        "the upload lacks {} of the {total} chunks that its manifest names, or has them damaged, \
-         such as {}",
-        missing.len(),
-        missing[0]
+        "the upload lacks {missing} of the {total} chunks that its manifest names, or has them \
+         damaged, such as {example}"
     )]
-    Incomplete { missing: Vec<ChunkHash>, total: usize },
+    Incomplete { missing: usize, example: ChunkHash, total: usize },
     #[error("the store's copy of chunk {object} of recording {recording} does not match its hash")]
     Damaged { recording: RecordingId, object: ChunkHash },
     #[error(
@@ -106,5 +104,16 @@ fn reason(error: &object_store::Error) -> String {
     match error {
         object_store::Error::Generic { source, .. } => source.to_string(),
         other => other.to_string(),
+    }
+}
+
+impl Error {
+    /// Fails as [`Error::Incomplete`] if any of an upload's `total` chunks is `missing`.
+    pub(crate) fn unless_complete(
+        mut missing: impl Iterator<Item = ChunkHash>,
+        total: usize,
+    ) -> Result<(), Error> {
+        let Some(example) = missing.next() else { return Ok(()) };
+        Err(Error::Incomplete { missing: 1 + missing.count(), example, total })
     }
 }

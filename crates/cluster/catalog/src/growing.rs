@@ -7,15 +7,17 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use contrail_etcd::{GetOptions, TxnOp};
-use contrail_recording::{Chunk, Lineage, Prefix, RecordingId};
+use contrail_recording::{ChunkSet, Lineage, Manifest, Prefix, RecordingId};
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use tokio::task::spawn_blocking;
 
 use crate::state::{
     Folder, Seen, Stage, encode, growth_key, kept_key, length_key, present, put, unpinned,
 };
 use crate::tails::Relation;
+use crate::turns::Turn;
 use crate::uploading::Contents;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Length, UploadId};
 
@@ -54,7 +56,7 @@ impl Catalog {
         let length = self.dated_length(upload, &own.value, contents).await?;
         let manifest = upload.growing_manifest(&length);
         self.store.put(&upload.length(length.id), encode(&length).into()).await?;
-        self.store.put(&manifest, contents.bytes.clone().into()).await?;
+        self.store.put(&manifest, contents.manifest.stored().clone().into()).await?;
         let entry = self.commit_with_copies(upload, own, contents).await?;
         if entry.is_some() {
             self.remove(self.other_manifests(upload, &own.value, contents).await?.continued)
@@ -70,9 +72,8 @@ impl Catalog {
         upload: UploadId,
         folder: &Folder,
         contents: &Contents,
-    ) -> Result<Vec<Chunk>, Error> {
-        let mut chunks = contents.chunks.clone();
-        let Some(newest) = &folder.newest else { return Ok(chunks) };
+    ) -> Result<ChunkSet, Error> {
+        let Some(newest) = &folder.newest else { return Ok(contents.chunks.clone()) };
         let refusal = || Error::NoContinuation { upload, newest: newest.id };
         let is_longer = match contents.manifest.prefix() {
             Some(_) => contents.manifest.facts().instructions > newest.facts.instructions,
@@ -86,10 +87,7 @@ impl Catalog {
         else {
             return Err(refusal());
         };
-        let earlier = contents.manifest.truncated(&prefix).ok_or_else(refusal)?;
-        let old = Contents::parse(earlier.into()).await?.chunks;
-        chunks.retain(|chunk| old.binary_search(chunk).is_err());
-        Ok(chunks)
+        contents.manifest.added_since(&prefix, &contents.chunks).ok_or_else(refusal)
     }
 
     /// `contents` must be known to continue the folder's newest length.
@@ -170,13 +168,16 @@ impl Catalog {
         &self,
         folder: UploadId,
         length: &Length,
+        turn: &mut Turn,
     ) -> Result<Option<Bytes>, Error> {
-        let Some(prefix) = &length.prefix else { return self.read(&folder.manifest()).await };
-        if let Some(manifest) = self.remake_manifest(folder, length.id, prefix).await? {
+        let Some(prefix) = &length.prefix else {
+            return self.read_in_turn(&folder.manifest(), turn).await;
+        };
+        if let Some(manifest) = self.remake_manifest(folder, length.id, prefix, turn).await? {
             return Ok(Some(manifest));
         }
         match self.kept_tail(folder, length.id).await? {
-            Some(kept) => self.remake_manifest(folder, length.id, &kept.prefix).await,
+            Some(kept) => self.remake_manifest(folder, length.id, &kept.prefix, turn).await,
             None => Ok(None),
         }
     }
@@ -186,16 +187,23 @@ impl Catalog {
         folder: UploadId,
         id: RecordingId,
         prefix: &Prefix,
+        turn: &mut Turn,
     ) -> Result<Option<Bytes>, Error> {
         'listing: for _ in 0..ATTEMPTS_MAX {
             // A manifest that lost a race for the folder does not continue the lengths that won.
             for path in self.manifests_in(folder).await? {
-                let Some(later) = self.read(&path).await? else { continue 'listing };
+                let Some(later) = self.read_in_turn(&path, turn).await? else { continue 'listing };
                 if RecordingId::of(&later) == id {
                     return Ok(Some(later));
                 }
-                let later = Contents::parse(later).await.ok();
-                let earlier = later.and_then(|later| later.manifest.truncated(prefix));
+                // The thread goes on if the caller has gone, and so it has the turn meanwhile.
+                let (prefix, lent) = (prefix.clone(), std::mem::take(turn));
+                let cut = move || {
+                    let later = Manifest::from_stored(later).ok();
+                    (later.and_then(|later| later.truncated(&prefix)), lent)
+                };
+                let earlier;
+                (earlier, *turn) = spawn_blocking(cut).await.expect("cutting does not panic");
                 if let Some(earlier) = earlier.filter(|bytes| RecordingId::of(bytes) == id) {
                     return Ok(Some(earlier.into()));
                 }

@@ -65,6 +65,7 @@ mod shelf;
 mod space;
 mod state;
 mod tails;
+mod turns;
 mod uploading;
 mod verdicts;
 mod witnessing;
@@ -86,7 +87,7 @@ pub use crate::error::Error;
 pub use crate::labels::LabelChange;
 pub use crate::quota::Quota;
 use crate::reading::ChunkNames;
-use crate::reconciling::{Confirmed, Restores};
+use crate::reconciling::Confirmed;
 pub use crate::repeats::Sender;
 pub use crate::retention::heartbeat_period;
 use crate::shared_read::SharedRead;
@@ -94,6 +95,8 @@ pub use crate::shelf::Shelf;
 use crate::space::SpaceTracker;
 use crate::state::{AllFolders, lengths_key, pins_key};
 pub use crate::state::{Entry, Label, Length, UploadId};
+use crate::turns::ManifestTurns;
+pub use crate::turns::{MANIFESTS_BYTES_MAX, bytes_to_finish};
 pub use crate::uploading::User;
 
 /// What a node keeps of the names of chunks: for its clients, and for its tasks.
@@ -117,9 +120,9 @@ pub struct Catalog {
     chunk_names: ChunkNames,
     check_step: Duration,
     confirmed: Confirmed,
-    restores: Restores,
     /// Whether a witness signed this node's latest mark.
     signatures: Arc<SharedRead<bool>>,
+    turns: ManifestTurns,
     emptying: Emptying,
 }
 
@@ -154,8 +157,8 @@ impl Catalog {
             chunk_names,
             check_step,
             confirmed: Confirmed::new(),
-            restores: Restores::new(),
             signatures: Arc::new(SharedRead::new()),
+            turns: ManifestTurns::new(),
             emptying: Emptying::default(),
         }
     }

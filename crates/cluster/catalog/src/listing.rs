@@ -30,17 +30,14 @@ impl Catalog {
         let (mut is_listed, mut unnamed) = (vec![false; contents.chunks.len()], Vec::new());
         let mut listed = std::pin::pin!(self.names_under(folder.chunks()));
         while let Some(hash) = listed.try_next().await? {
-            match contents.place_of(hash) {
+            match contents.chunks.place_of_hash(hash) {
                 Some(place) => is_listed[place] = true,
                 None if unnamed.len() < CHUNK_NAMES_MAX => unnamed.push(hash),
                 None => {}
             }
         }
-        let missing = contents.chunks_unless(is_listed);
-        match missing.is_empty() {
-            true => Ok(unnamed),
-            false => Err(Error::Incomplete { missing, total: contents.chunks.len() }),
-        }
+        Error::unless_complete(contents.chunks_unless(is_listed), contents.chunks.len())?;
+        Ok(unnamed)
     }
 
     /// `unnamed` is what [`Catalog::check_listed`] gave.

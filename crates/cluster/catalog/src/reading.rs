@@ -7,6 +7,7 @@ use contrail_recording::{ChunkHash, RecordingId};
 use moka::policy::EvictionPolicy;
 use tokio::sync::Semaphore;
 
+use crate::turns::Turn;
 use crate::uploading::Contents;
 use crate::{ATTEMPTS_MAX, Catalog, Error, UploadId};
 
@@ -38,7 +39,7 @@ pub(crate) enum Found {
 
 impl Catalog {
     pub async fn read_manifest(&self, id: RecordingId) -> Result<Bytes, Error> {
-        self.read_checked(id, ChunkHash(id.0)).await
+        self.read_checked(id, ChunkHash(id.0), &mut Turn::default()).await
     }
 
     /// Serves only what the recording's manifest names. A folder also has the chunks of later
@@ -47,28 +48,38 @@ impl Catalog {
         if hash.0 != id.0 && self.chunks_of(id).await?.binary_search(&hash).is_err() {
             return Err(Error::UnknownChunk { recording: id, object: hash });
         }
-        self.read_checked(id, hash).await
+        self.read_checked(id, hash, &mut Turn::default()).await
     }
 
     pub(crate) async fn chunks_of(&self, id: RecordingId) -> Result<Arc<[ChunkHash]>, Error> {
-        let load = || async { Contents::parse(self.read_manifest(id).await?).await };
+        let load = || async {
+            let mut turn = Turn::default();
+            let manifest = self.read_checked(id, ChunkHash(id.0), &mut turn).await?;
+            Contents::parse_in(manifest, turn).await
+        };
         self.chunk_names.get(id, load).await
     }
 
-    async fn read_checked(&self, id: RecordingId, hash: ChunkHash) -> Result<Bytes, Error> {
-        match self.find(id, Reader::Client, hash).await? {
+    async fn read_checked(
+        &self,
+        id: RecordingId,
+        hash: ChunkHash,
+        turn: &mut Turn,
+    ) -> Result<Bytes, Error> {
+        match self.find(id, Reader::Client, hash, turn).await? {
             Found::Sound(_, bytes) => Ok(bytes),
             Found::Damaged(_) => Err(Error::Damaged { recording: id, object: hash }),
         }
     }
 
     /// Reads the manifest or a chunk from any folder that has a sound copy. It asks etcd only if
-    /// a worker's last folder has not.
+    /// a worker's last folder has not. A manifest is read in `turn`.
     pub(crate) async fn find(
         &self,
         id: RecordingId,
         reader: Reader,
         hash: ChunkHash,
+        turn: &mut Turn,
     ) -> Result<Found, Error> {
         let is_manifest = hash.0 == id.0;
         if let Reader::Worker(Some(folder)) = reader
@@ -93,7 +104,7 @@ impl Catalog {
                 return damaged.map(Found::Damaged).ok_or(unknown);
             };
             let found = match is_manifest {
-                true => self.manifest_in(folder, &length).await?,
+                true => self.manifest_in(folder, &length, turn).await?,
                 false => self.chunk_in(folder, hash).await?,
             };
             match found {

@@ -40,8 +40,8 @@ struct Survey {
     /// The first of the writes that have not been hashed.
     unchecked: BTreeSet<Write>,
     unchecked_count: usize,
-    /// Those that the manifest names, and the listing does not.
-    missing: Vec<ChunkHash>,
+    /// For each chunk that the manifest names.
+    is_listed: Vec<bool>,
 }
 
 impl Catalog {
@@ -56,7 +56,7 @@ impl Catalog {
         let survey = self.survey(folder, contents, checked.through).await?;
         let writes = Vec::from_iter(survey.unchecked);
         let hashes = Vec::from_iter(writes.iter().map(|write| ChunkHash(write.chunk)));
-        let verdicts = self.take_step(folder, None, &hashes).await?;
+        let verdicts = self.take_step(folder, None, hashes.len(), |place| hashes[place]).await?;
         let noted = checked.note(&writes, &verdicts);
         // Writes since the probe are left to the next length, or a busy recorder would never get one.
         let left = if checked.through < began { survey.unchecked_count - noted } else { 0 };
@@ -67,8 +67,8 @@ impl Catalog {
             return Err(Error::DamagedRun { upload: folder, chunk: hashes[noted] });
         }
         let damaged = checked.damaged.iter().map(|&hash| ChunkHash(hash));
-        let is_named = |hash: &ChunkHash| contents.place_of(*hash).is_some();
-        for chunk in damaged.filter(is_named).chain(survey.missing) {
+        let is_named = |hash: &ChunkHash| contents.chunks.place_of_hash(*hash).is_some();
+        for chunk in damaged.filter(is_named).chain(contents.chunks_unless(survey.is_listed)) {
             if !self.can_serve(folder, chunk).await? {
                 return Err(Error::DamagedRun { upload: folder, chunk });
             }
@@ -98,7 +98,7 @@ impl Catalog {
         while let Some(object) = objects.try_next().await? {
             let hash = object.location.filename().and_then(|name| name.parse().ok());
             let Some(hash) = hash else { continue };
-            if let Some(place) = contents.place_of(hash) {
+            if let Some(place) = contents.chunks.place_of_hash(hash) {
                 is_listed[place] = true;
             }
             let write = Write::of(&object, hash);
@@ -110,7 +110,7 @@ impl Catalog {
                 unchecked.pop_last();
             }
         }
-        Ok(Survey { unchecked, unchecked_count, missing: contents.chunks_unless(is_listed) })
+        Ok(Survey { unchecked, unchecked_count, is_listed })
     }
 }
 

@@ -4,17 +4,15 @@
 //! everything that was acknowledged, so every change of a folder begins here. Nothing in this module
 //! removes any part of a recording.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, lazy};
 use moka::future::Cache;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::state::{Folder, Seen, Stage};
-use crate::uploading::{Contents, USUAL_MANIFEST_BYTES_MAX};
+use crate::uploading::Contents;
 use crate::verdicts::Extent;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
 
@@ -23,21 +21,11 @@ const CONFIRMED_FOR: Duration = Duration::from_secs(5);
 /// The witnesses are asked only after this, since that takes a write to etcd.
 const STORE_ALONE_FOR: Duration = Duration::from_millis(500);
 const CONFIRMED_MAX: u64 = 16_384;
-const USUAL_RESTORES_MAX: usize = 4;
-
-/// Any small request about a folder may have its manifest restored, and so read whole. One that lost
-/// a race for its folder is read each time. Large ones have a line of their own, and hold up no other.
-#[derive(Clone, Debug)]
-pub(crate) struct Restores {
-    usual: Arc<Semaphore>,
-    large: Arc<Semaphore>,
-}
 
 /// A manifest that the store has, and etcd has not.
-struct Unentered<'a> {
+struct Unentered {
     contents: Contents,
     is_final: bool,
-    turn: SemaphorePermit<'a>,
 }
 
 /// This node's latest looks at the store on behalf of readers.
@@ -65,19 +53,6 @@ impl Confirmed {
                 .build(),
             list: Cache::builder().time_to_live(CONFIRMED_FOR).build(),
         }
-    }
-}
-
-impl Restores {
-    pub(crate) fn new() -> Restores {
-        let line = |places| Arc::new(Semaphore::new(places));
-        Restores { usual: line(USUAL_RESTORES_MAX), large: line(1) }
-    }
-
-    async fn turn(&self, manifest_bytes: u64) -> SemaphorePermit<'_> {
-        let is_usual = manifest_bytes <= USUAL_MANIFEST_BYTES_MAX as u64;
-        let line = if is_usual { &self.usual } else { &self.large };
-        line.acquire().await.expect("the lines are never closed")
     }
 }
 
@@ -195,7 +170,7 @@ impl Catalog {
     pub(crate) async fn restore(&self, name: UploadId) -> Result<Option<Entry>, Error> {
         for _ in 0..ATTEMPTS_MAX {
             let Some(folder) = self.reconcile(name).await? else { return Ok(None) };
-            let Some(Unentered { contents, is_final, turn: _turn }) =
+            let Some(Unentered { contents, is_final }) =
                 self.unentered_manifest(name, &folder.value).await?
             else {
                 return Ok(None);
@@ -225,7 +200,7 @@ impl Catalog {
         &self,
         name: UploadId,
         folder: &Folder,
-    ) -> Result<Option<Unentered<'_>>, Error> {
+    ) -> Result<Option<Unentered>, Error> {
         if folder.recording.is_some_and(|id| folder.ends_at(id)) {
             return Ok(None);
         }
@@ -239,10 +214,10 @@ impl Catalog {
                 return Ok(None);
             }
             let Some(bytes) = self.size(&longest).await? else { continue };
-            let turn = self.restores.turn(bytes).await;
+            let turn = self.turns.for_restore(bytes).await;
             if let Some(manifest) = self.read(&longest).await? {
-                let contents = Contents::parse(manifest).await?;
-                return Ok(Some(Unentered { contents, is_final, turn }));
+                let contents = Contents::parse_in(manifest, turn).await?;
+                return Ok(Some(Unentered { contents, is_final }));
             }
         }
         Err(Error::Contended)

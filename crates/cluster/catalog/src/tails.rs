@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use contrail_recording::{Chunk, Prefix, RecordingId};
+use contrail_recording::{Chunk, ChunkSet, Prefix, RecordingId};
 use object_store::ObjectStoreExt;
 use object_store::prefix::PrefixStore;
 use serde::{Deserialize, Serialize};
 
 use crate::state::{Folder, encode};
+use crate::turns::Turn;
 use crate::uploading::Contents;
 use crate::{Catalog, Error, Length, UploadId};
 
@@ -46,7 +47,8 @@ impl Catalog {
         if !listed.has_tail() && later.manifest.continues_lists(earlier.id, listed) {
             return Ok(Relation::Kin(listed.clone()));
         }
-        let Some(KeptTail { prefix, base }) = self.secure_tail(folder, earlier).await? else {
+        let turn = later.turn.for_second();
+        let Some(KeptTail { prefix, base }) = self.secure_tail(folder, earlier, turn).await? else {
             return Ok(Relation::Other);
         };
         if base.is_some_and(|(id, base)| !later.manifest.continues_lists(id, &base)) {
@@ -70,7 +72,7 @@ impl Catalog {
         upload: UploadId,
         folder: &Folder,
         contents: &Contents,
-        new_chunks: &[Chunk],
+        new_chunks: &ChunkSet,
     ) -> Result<(), Error> {
         let Some(prefix) = contents.manifest.prefix().filter(Prefix::has_tail) else {
             return Ok(());
@@ -83,7 +85,7 @@ impl Catalog {
             None => None,
         };
         let mut chunks = prefix.tail_chunks();
-        chunks.retain(|chunk| new_chunks.contains(chunk));
+        chunks.retain(|&chunk| new_chunks.contains(chunk));
         self.keep_tail(upload, contents.id, &KeptTail { prefix, base }, &chunks).await
     }
 
@@ -92,17 +94,20 @@ impl Catalog {
         &self,
         folder: UploadId,
         length: &Length,
+        mut turn: Turn,
     ) -> Result<Option<KeptTail>, Error> {
         // The manifest is removed only once the tail is kept, so it is read first.
         let prefix = match length.prefix.clone().filter(Prefix::has_tail) {
             Some(prefix) => Some(prefix),
-            None => match self.read(&folder.growing_manifest(length)).await? {
+            None => match self.read_in_turn(&folder.growing_manifest(length), &mut turn).await? {
                 Some(stored) if RecordingId::of(&stored) == length.id => {
-                    Contents::parse(stored).await?.manifest.prefix().filter(Prefix::has_tail)
+                    let contents = Contents::parse_in(stored, std::mem::take(&mut turn)).await?;
+                    contents.manifest.prefix().filter(Prefix::has_tail)
                 }
                 _ => None,
             },
         };
+        drop(turn);
         if let Some(kept) = self.kept_tail(folder, length.id).await? {
             return Ok(Some(kept));
         }

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use contrail_recording::{Chunk, ChunkHash, Manifest, RecordingId};
+use contrail_recording::{Chunk, ChunkHash, ChunkSet, Manifest, RecordingId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -13,12 +13,11 @@ use crate::growing::OtherManifests;
 use crate::quota::weight;
 use crate::space::Purpose;
 use crate::state::{Folder, Seen, Stage, absent, encode, length_key, name_key, put};
+use crate::turns::{Turn, USUAL_MANIFEST_BYTES_MAX};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId};
 
 const OPEN_UPLOADS_PER_USER_MAX: usize = 256;
 const CHECKS_AT_ONCE: usize = 64;
-/// That of a recording of 100 GB is about half of this.
-pub(crate) const USUAL_MANIFEST_BYTES_MAX: usize = 2 << 20;
 
 /// Who asks for a change.
 #[derive(Clone, Debug)]
@@ -27,13 +26,13 @@ pub struct User {
     pub administrator: bool,
 }
 
-/// A manifest, parsed and as it is stored.
+/// A manifest that has been checked, and its chunks.
 pub(crate) struct Contents {
     pub(crate) id: RecordingId,
     pub(crate) manifest: Manifest,
-    /// Ascending.
-    pub(crate) chunks: Vec<Chunk>,
-    pub(crate) bytes: Bytes,
+    pub(crate) chunks: ChunkSet,
+    /// In which it was read, unless a request has brought it.
+    pub(crate) turn: Turn,
 }
 
 impl Catalog {
@@ -154,6 +153,8 @@ impl Catalog {
     ///
     /// A length whose earlier chunks are damaged is not acknowledged, but is kept like any other: its
     /// recorder has no copy of those, and all that follows would be lost.
+    ///
+    /// The caller pays for [`bytes_to_finish`](crate::bytes_to_finish).
     pub async fn finish(
         &self,
         upload: UploadId,
@@ -166,7 +167,7 @@ impl Catalog {
             self.check_room_for_manifest(user, (upload, &folder), &contents).await?;
             if folder.stage != Stage::Saved || folder.can_grow() {
                 let purpose = Purpose::Upload { owner: folder.label.owner };
-                self.admit_write(&purpose, contents.bytes.len() as u64).await?;
+                self.admit_write(&purpose, contents.manifest.stored().len() as u64).await?;
             }
             let entry = self.save(upload, user, &contents).await?;
             let soundness =
@@ -337,9 +338,10 @@ impl Catalog {
         upload: UploadId,
         contents: &Contents,
     ) -> Result<(), Error> {
-        let stored = self.read(&upload.manifest()).await?;
-        if let Some(stored) = stored.filter(|stored| *stored != contents.bytes)
-            && let Ok(Contents { id: expected, .. }) = Contents::parse(stored).await
+        let mut turn = contents.turn.for_second();
+        let stored = self.read_in_turn(&upload.manifest(), &mut turn).await?;
+        if let Some(stored) = stored.filter(|stored| stored != contents.manifest.stored())
+            && let Ok(Contents { id: expected, .. }) = Contents::parse_in(stored, turn).await
         {
             return Err(Error::OtherRecording { upload, expected, actual: contents.id });
         }
@@ -418,7 +420,7 @@ impl Catalog {
         if !others.has_fork && !unnamed.is_empty() && !self.has_tails(name).await? {
             self.remove_unnamed(name, contents, unnamed).await?;
         }
-        self.store.put(&name.manifest(), contents.bytes.clone().into()).await?;
+        self.store.put(&name.manifest(), contents.manifest.stored().clone().into()).await?;
         Ok(())
     }
 
@@ -434,12 +436,17 @@ impl Catalog {
     }
 
     /// A listing reads only the bucket's index. This asks for each object itself.
-    pub(crate) async fn check_chunks(&self, name: UploadId, chunks: &[Chunk]) -> Result<(), Error> {
+    pub(crate) async fn check_chunks(
+        &self,
+        name: UploadId,
+        chunks: &ChunkSet,
+    ) -> Result<(), Error> {
         let check = async |Chunk { hash, size }| match self.size(&name.chunk(hash)).await? {
             Some(stored) if stored == size => Ok(()),
-            _ => Err(Error::Incomplete { missing: vec![hash], total: chunks.len() }),
+            _ => Err(Error::Incomplete { missing: 1, example: hash, total: chunks.len() }),
         };
-        stream::iter(chunks.to_vec()).map(check).buffered(CHECKS_AT_ONCE).try_collect().await
+        let checks = stream::iter(0..chunks.len()).map(|place| check(chunks.get(place)));
+        checks.buffered(CHECKS_AT_ONCE).try_collect().await
     }
 
     /// Like [`Catalog::commit`], but nothing is listed before it has its copies.
@@ -515,30 +522,31 @@ impl User {
 }
 
 impl Contents {
-    /// A large manifest takes a second and several times its size, so few are parsed at once.
-    pub(crate) async fn parse(bytes: Bytes) -> Result<Contents, Error> {
+    /// For a manifest whose memory the caller has paid for.
+    pub(crate) async fn parse(stored: Bytes) -> Result<Contents, Error> {
+        Contents::parse_in(stored, Turn::default()).await
+    }
+
+    /// A large manifest takes a core for a second, so few are parsed at once.
+    pub(crate) async fn parse_in(stored: Bytes, turn: Turn) -> Result<Contents, Error> {
         static LARGE_PARSES: Semaphore = Semaphore::const_new(1);
-        let permit = match bytes.len() > USUAL_MANIFEST_BYTES_MAX {
+        let permit = match stored.len() as u64 > USUAL_MANIFEST_BYTES_MAX {
             true => LARGE_PARSES.acquire().await.ok(),
             false => None,
         };
         let parse = move || {
             let _permit = permit;
-            let manifest =
-                Manifest::parse(&bytes).map_err(|error| Error::BadManifest(error.to_string()))?;
-            Ok(Contents { id: manifest.id(), chunks: manifest.chunks(), manifest, bytes })
+            let manifest = Manifest::from_stored(stored)
+                .map_err(|error| Error::BadManifest(error.to_string()))?;
+            Ok(Contents { id: manifest.id(), chunks: manifest.chunk_set(), manifest, turn })
         };
         tokio::task::spawn_blocking(parse).await.expect("parsing does not panic")
     }
 
-    pub(crate) fn place_of(&self, hash: ChunkHash) -> Option<usize> {
-        self.chunks.binary_search_by_key(&hash, |chunk| chunk.hash).ok()
-    }
-
     /// `is_left_out` has an entry for each place.
-    pub(crate) fn chunks_unless(&self, is_left_out: Vec<bool>) -> Vec<ChunkHash> {
+    pub(crate) fn chunks_unless(&self, is_left_out: Vec<bool>) -> impl Iterator<Item = ChunkHash> {
         let others = self.chunks.iter().zip(is_left_out).filter(|(_, is_left_out)| !is_left_out);
-        others.map(|(chunk, _)| chunk.hash).collect()
+        others.map(|(chunk, _)| chunk.hash)
     }
 
     pub(crate) fn length(&self) -> Length {

@@ -1,7 +1,7 @@
 //! How a node divides its `memory`. Every pool of the front process is sized here, and the engine
 //! gets what is left, so that all of them can be full at once.
 
-use contrail_catalog::Shelf;
+use contrail_catalog::{MANIFESTS_BYTES_MAX, Shelf};
 use contrail_settings::{Limits, NodeSettings};
 
 use crate::http::CONNECTIONS_BYTES_MAX;
@@ -52,7 +52,8 @@ impl MemoryPlan {
     pub(crate) fn of(memory: u64) -> MemoryPlan {
         let part = |divisor: u64, least_mib: u64| (memory / divisor).max(least_mib * MIB);
         MemoryPlan {
-            chunks: part(64, 0),
+            // It gives up to a quarter to the manifests that are being read.
+            chunks: part(64, 0) - part(256, 0).min(MANIFESTS_BYTES_MAX),
             open_recordings: Shelf::memory_for(part(160, 128)),
             catalog: Limits::default().recordings_per_cluster * BYTES_PER_CLAIM,
             answer_writers: part(64, 120),
@@ -60,7 +61,7 @@ impl MemoryPlan {
             // One answer may borrow half, which carries 32 MiB past a stalled store.
             written_parts: part(64, 96),
             requests: part(128, 128),
-            // The largest manifest is half of the least.
+            // Saving the largest manifest takes three quarters of the least.
             bodies: part(128, 64),
             audit_entries: 64 * MIB,
             streams: part(16, 64).min(512 * MIB),
@@ -101,6 +102,7 @@ impl MemoryPlan {
         } = *self;
         let fixed = contrail_recording::PLANNING_BYTES_MAX
             + contrail_catalog::CHUNK_NAMES_BYTES
+            + MANIFESTS_BYTES_MAX
             + contrail_answers::COPIES_BYTES_MAX
             + VIEWS * contrail_views::VIEW_BYTES_MAX
             + contrail_peers::QUEUED_BYTES_MAX as u64;
@@ -126,13 +128,9 @@ mod tests {
     }
 
     #[test]
-    fn the_plan_has_room_for_the_manifests_that_requests_parse() {
-        contrail_testkit::open_bug("S155", "parsed manifests can take", || {
-            let plan = MemoryPlan::of(4 << 30);
-            let left = plan.memory - plan.front() - CONNECTIONS_BYTES_MAX - plan.engine();
-            let parsed = 4 * plan.bodies;
-            assert!(parsed <= left, "parsed manifests can take {parsed} bytes, of {left}");
-        });
+    fn the_smallest_node_can_save_the_largest_manifest() {
+        let needed = contrail_catalog::bytes_to_finish(contrail_recording::MAX_MANIFEST_BYTES);
+        assert!(needed <= MemoryPlan::of(0).bodies);
     }
 
     #[test]
@@ -149,6 +147,7 @@ mod tests {
             contrail_answers::COPIES_BYTES_MAX + contrail_peers::QUEUED_BYTES_MAX as u64,
             (COORDINATED_MAX * contrail_answers::UNCHARGED_BYTES_MAX) as u64,
             VIEWS * contrail_views::VIEW_BYTES_MAX,
+            MANIFESTS_BYTES_MAX,
         ];
         let left = plan.front() - for_other_work.iter().sum::<u64>();
         contrail_testkit::open_bug("S193", "explanations have 0 bytes", || {

@@ -632,11 +632,10 @@ async fn read_recording(
 ) -> Result<Option<Bytes>, String> {
     let store = match recording.ok_or("this task may not read the recording")? {
         // Its store may have the chunks of other recordings too.
-        Objects::Of(recording) if !recording.manifest().names(name) => return Ok(None),
+        Objects::Of(recording) if !recording.names(name) => return Ok(None),
         // The folder of a run that grows may have a longer one by now.
         Objects::Of(recording) if name == MANIFEST_NAME => {
-            let encode = move || Some(recording.manifest().encode().into());
-            return tokio::task::spawn_blocking(encode).await.map_err(|error| with_causes(&error));
+            return Ok(Some(recording.manifest().stored().clone()));
         }
         Objects::Of(recording) => recording.store(),
         Objects::All(store) => store,

@@ -27,6 +27,7 @@ mod replay;
 mod search;
 mod state_hash;
 mod storage;
+mod stored_list;
 mod stream;
 mod tail;
 mod terms;
@@ -52,6 +53,7 @@ pub use recording::Recording;
 pub use replay::Replay;
 pub use search::Search;
 pub use storage::{InBulk, REQUESTS_TO_A_STORE, create_folder, existing_folder};
+pub use stored_list::ChunkSet;
 pub use traffic::{
     Message, Messages, PipedTraffic, Traffic, TrafficError, TrafficReader, TrafficWriter,
 };

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use contrail_machine::{End, Fault, InstructionCount, MEMORY_END, PAGE_SIZE, Time};
 use contrail_query::Range;
 use serde::{Deserialize, Serialize};
@@ -9,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Chunk, ChunkHash, Error, RecordingId, Side,
     checkpoint::{Checkpoint, chain_allowance, possible_sizes},
-    index::{Block, MAX_BLOCK_EVENTS, Summary},
+    index::{Block, MAX_BLOCK_EVENTS},
     state_hash::StateHash,
+    stored_list::{ChunkSet, Decoder, StoredList},
     stream::{Piece, Stream},
 };
 
@@ -21,7 +23,8 @@ pub(crate) const MAX_PROGRAM_BYTES: u64 = 256 << 20;
 pub(crate) const FORMAT_VERSION: u32 = 2;
 /// Version 1 differs only in that a delta may leave out a page that was first written with zeros.
 pub(crate) const OLDEST_FORMAT_VERSION: u32 = 1;
-const MAGIC: &[u8; 8] = b"CONTRAIL";
+pub(crate) const MAGIC: &[u8; 8] = b"CONTRAIL";
+const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>();
 /// Three days of a guest that never rests. The recorder stops a run that gets here.
 pub(crate) const MAX_INSTRUCTIONS: u64 = 1 << 48;
 /// A run must store a checkpoint for each this many instructions that it claims, so work that is
@@ -29,14 +32,15 @@ pub(crate) const MAX_INSTRUCTIONS: u64 = 1 << 48;
 pub(crate) const MAX_CHECKPOINT_GAP: u64 = 1 << 35;
 /// Twice as many as any cadence makes.
 const MAX_CHECKPOINTS: usize = 1 << 19;
+const IMPOSSIBLE_CHUNK: &str = "names a chunk of an impossible size";
 
-/// A manifest whose parts are known to agree with each other.
-#[derive(Debug)]
+/// A manifest whose parts are known to agree with each other. It holds only its stored form.
 pub struct Manifest {
     id: RecordingId,
     facts: Facts,
+    stored: Bytes,
     pub(crate) version: u32,
-    pub(crate) contents: Contents,
+    pub(crate) contents: StoredContents,
 }
 
 /// `docs/spec/machine.md`, section 5.
@@ -72,8 +76,9 @@ pub struct Sizes {
     pub index: u64,
 }
 
-/// The stored form. A change to it, or to any type within it, needs a new `FORMAT_VERSION`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What a manifest's body encodes, as a recorder writes it and a replay uses it. A change to it, or to
+/// any type within it, needs a new `FORMAT_VERSION`.
+#[derive(Clone, Debug, Serialize)]
 pub(crate) struct Contents {
     pub(crate) instructions: InstructionCount,
     pub(crate) end: End,
@@ -89,14 +94,47 @@ pub(crate) struct Contents {
 }
 
 /// The events of one side.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub(crate) struct Log {
     pub(crate) index: Arc<[Block]>,
     pub(crate) bytes: Stream,
 }
 
+/// The fields of [`Contents`], with the lists as they are stored.
+#[derive(Debug)]
+pub(crate) struct StoredContents {
+    pub(crate) instructions: InstructionCount,
+    pub(crate) end: End,
+    pub(crate) final_state: StateHash,
+    pub(crate) output_sha256: [u8; 32],
+    pub(crate) pages: u32,
+    pub(crate) program: StoredStream,
+    pub(crate) states: StoredStream,
+    pub(crate) checkpoints: StoredList<Checkpoint>,
+    pub(crate) inputs: StoredLog,
+    pub(crate) outputs: StoredLog,
+}
+
+#[derive(Debug)]
+pub(crate) struct StoredLog {
+    pub(crate) index: StoredList<Block>,
+    pub(crate) bytes: StoredStream,
+}
+
+#[derive(Debug)]
+pub(crate) struct StoredStream {
+    pub(crate) pieces: StoredList<Piece>,
+    pub(crate) len: u64,
+    is_within_limits: bool,
+}
+
 impl Manifest {
     pub fn parse(stored: &[u8]) -> Result<Manifest, Error> {
+        Manifest::from_stored(Bytes::copy_from_slice(stored))
+    }
+
+    /// Like [`parse`](Self::parse), but it takes no memory beyond `stored`.
+    pub fn from_stored(stored: Bytes) -> Result<Manifest, Error> {
         let damaged = |problem: &str| Error::damaged("the manifest", problem);
         if stored.len() as u64 > MAX_MANIFEST_BYTES {
             return Err(Error::TooLarge { what: "manifest", limit: MAX_MANIFEST_BYTES });
@@ -110,20 +148,20 @@ impl Manifest {
         let (body, _) = (rest.split_last_chunk::<32>())
             .filter(|(body, checksum)| blake3::hash(body) == **checksum)
             .ok_or_else(|| damaged("does not match its checksum: it was changed or cut short"))?;
-        let Ok((contents, [])) = postcard::take_from_bytes::<Contents>(body) else {
-            return Err(damaged("cannot be decoded"));
-        };
+        let decoder = Decoder::new(stored.slice(..HEADER_BYTES + body.len()), HEADER_BYTES);
+        let contents =
+            StoredContents::decode(decoder).ok_or_else(|| damaged("cannot be decoded"))?;
         contents.check().map_err(damaged)?;
-        Ok(Manifest { id: RecordingId::of(stored), facts: contents.facts(), version, contents })
+        let (id, facts) = (RecordingId::of(&stored), contents.facts());
+        Ok(Manifest { id, facts, stored, version, contents })
     }
 
     pub fn id(&self) -> RecordingId {
         self.id
     }
 
-    /// Its stored form, made again.
-    pub fn encode(&self) -> Vec<u8> {
-        self.contents.encode_as(self.version)
+    pub fn stored(&self) -> &Bytes {
+        &self.stored
     }
 
     pub fn facts(&self) -> &Facts {
@@ -133,31 +171,30 @@ impl Manifest {
     /// The times of the first event and of the last, if there are any. The first may be 0, so a run
     /// is dated by [`time_span`](Self::time_span).
     pub fn times(&self) -> Option<(Time, Time)> {
-        let blocks = || self.contents.inputs.index.iter().chain(self.contents.outputs.index.iter());
-        let first = blocks().map(|block| block.summary.times.first).min()?;
-        Some((Time(first), Time(blocks().map(|block| block.summary.times.last).max()?)))
+        let indexes = self.contents.indexes();
+        let firsts = indexes.iter().filter_map(|index| Some(index.get(0)?.summary.times.first));
+        let lasts = indexes.iter().filter_map(|index| Some(index.last()?.summary.times.last));
+        Some((Time(firsts.min()?), Time(lasts.max()?)))
     }
 
     /// Every chunk of the recording, once each, in ascending order of hash.
     pub fn chunks(&self) -> Vec<Chunk> {
-        let mut chunks: Vec<_> = self.contents.pieces().map(|piece| piece.chunk).collect();
-        chunks.sort_unstable();
-        chunks.dedup();
-        chunks
+        self.chunk_set().iter().collect()
     }
 
-    /// Whether this is the name of the manifest itself, or of one of its chunks.
-    pub fn names(&self, object: &str) -> bool {
-        let hash = object.rsplit('/').next().and_then(|hash| hash.parse::<ChunkHash>().ok());
-        match hash.filter(|hash| hash.name() == object) {
-            Some(hash) => self.contents.pieces().any(|piece| piece.chunk.hash == hash),
-            None => object == MANIFEST_NAME,
-        }
+    /// The same in a tenth of the memory.
+    pub fn chunk_set(&self) -> ChunkSet {
+        let (streams, indexes) = (self.contents.streams(), self.contents.indexes());
+        let mut offsets = Vec::with_capacity(self.contents.counts().into_iter().sum());
+        // A piece begins with its chunk, and a block with its piece.
+        offsets.extend(streams.iter().flat_map(|stream| stream.pieces.offsets()));
+        offsets.extend(indexes.iter().flat_map(|index| index.offsets()));
+        ChunkSet::new(self.stored.clone(), offsets)
     }
 
     /// The size of all chunks together.
     pub fn stored_bytes(&self) -> u64 {
-        self.chunks().iter().map(|chunk| chunk.size).sum()
+        self.chunk_set().iter().map(|chunk| chunk.size).sum()
     }
 
     /// Whether a machine that is restored to any checkpoint before `moment` knows every page that
@@ -168,32 +205,52 @@ impl Manifest {
         self.version > OLDEST_FORMAT_VERSION || earlier.all(|checkpoint| checkpoint.is_key)
     }
 
-    /// What this value holds.
+    /// What this value and its [`unpack`](Self::unpack) hold together.
     pub(crate) fn memory_bytes(&self) -> u64 {
-        let Contents { checkpoints, inputs, outputs, .. } = &self.contents;
-        let pieces = self.contents.pieces().count() * (size_of::<Piece>() + size_of::<u64>());
-        let summaries = (inputs.index.len() + outputs.index.len()) * size_of::<Summary>();
-        (pieces + summaries + checkpoints.capacity() * size_of::<Checkpoint>()) as u64
+        let [pieces, blocks] = self.contents.counts();
+        let lists = pieces * (size_of::<Piece>() + size_of::<u64>())
+            + blocks * size_of::<Block>()
+            + self.contents.checkpoints.len() * size_of::<Checkpoint>();
+        (self.stored.len() + lists) as u64
+    }
+
+    /// Each list is made at its final size, and is not copied.
+    pub(crate) fn unpack(&self) -> Contents {
+        let stored = &self.contents;
+        let log =
+            |log: &StoredLog| Log { index: log.index.iter().collect(), bytes: log.bytes.unpack() };
+        Contents {
+            instructions: stored.instructions,
+            end: stored.end,
+            final_state: stored.final_state,
+            output_sha256: stored.output_sha256,
+            pages: stored.pages,
+            program: stored.program.unpack(),
+            states: stored.states.unpack(),
+            checkpoints: stored.checkpoints.iter().collect(),
+            inputs: log(&stored.inputs),
+            outputs: log(&stored.outputs),
+        }
     }
 
     pub fn sizes(&self) -> Sizes {
-        let Contents { program, states, inputs, outputs, .. } = &self.contents;
-        let [program, checkpoints, input_bytes, output_bytes] =
-            [program, states, &inputs.bytes, &outputs.bytes]
-                .map(|stream| stream.pieces().iter().map(|piece| piece.chunk.size).sum());
-        let blocks = inputs.index.iter().chain(outputs.index.iter());
+        let size_of = |stream: &StoredStream| stream.pieces.iter().map(|it| it.chunk.size).sum();
+        let [program, checkpoints, inputs, outputs] = self.contents.streams().map(size_of);
+        let blocks = self.contents.indexes().into_iter().flat_map(StoredList::iter);
         let index = blocks.map(|block| block.piece.chunk.size).sum();
-        Sizes { program, checkpoints, inputs: input_bytes, outputs: output_bytes, index }
+        Sizes { program, checkpoints, inputs, outputs, index }
+    }
+}
+
+impl std::fmt::Debug for Manifest {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Manifest({})", self.id)
     }
 }
 
 impl Contents {
     pub(crate) fn encode(&self) -> Vec<u8> {
-        self.encode_as(FORMAT_VERSION)
-    }
-
-    pub(crate) fn encode_as(&self, version: u32) -> Vec<u8> {
-        seal(version, &postcard::to_stdvec(self).expect("numbers always encode"))
+        seal(FORMAT_VERSION, &postcard::to_stdvec(self).expect("numbers always encode"))
     }
 
     pub(crate) fn log(&self, side: Side) -> &Log {
@@ -203,19 +260,52 @@ impl Contents {
         }
     }
 
-    fn pieces(&self) -> impl Iterator<Item = &Piece> {
+    pub(crate) fn has_chunk(&self, hash: ChunkHash) -> bool {
         let streams = [&self.program, &self.states, &self.inputs.bytes, &self.outputs.bytes];
         let blocks = self.inputs.index.iter().chain(self.outputs.index.iter());
-        streams.into_iter().flat_map(Stream::pieces).chain(blocks.map(|block| &block.piece))
+        let pieces = streams.into_iter().flat_map(Stream::pieces);
+        pieces.chain(blocks.map(|block| &block.piece)).any(|piece| piece.chunk.hash == hash)
+    }
+}
+
+impl StoredContents {
+    fn decode(mut decoder: Decoder) -> Option<StoredContents> {
+        let contents = StoredContents {
+            instructions: decoder.value()?,
+            end: decoder.value()?,
+            final_state: decoder.value()?,
+            output_sha256: decoder.value()?,
+            pages: decoder.value()?,
+            program: StoredStream::decode(&mut decoder)?,
+            states: StoredStream::decode(&mut decoder)?,
+            checkpoints: decoder.list(|_| ())?,
+            inputs: StoredLog::decode(&mut decoder)?,
+            outputs: StoredLog::decode(&mut decoder)?,
+        };
+        decoder.is_at_end().then_some(contents)
+    }
+
+    fn streams(&self) -> [&StoredStream; 4] {
+        [&self.program, &self.states, &self.inputs.bytes, &self.outputs.bytes]
+    }
+
+    fn indexes(&self) -> [&StoredList<Block>; 2] {
+        [&self.inputs.index, &self.outputs.index]
+    }
+
+    /// Of the streams' pieces, and of the indexes' blocks.
+    fn counts(&self) -> [usize; 2] {
+        let pieces = self.streams().iter().map(|stream| stream.pieces.len()).sum();
+        [pieces, self.indexes().iter().map(|index| index.len()).sum()]
     }
 
     fn facts(&self) -> Facts {
         Facts {
             instructions: self.instructions,
             inputs: self.inputs.events(),
-            input_bytes: self.inputs.bytes.len(),
+            input_bytes: self.inputs.bytes.len,
             outputs: self.outputs.events(),
-            output_bytes: self.outputs.bytes.len(),
+            output_bytes: self.outputs.bytes.len,
             output_sha256: hex::encode(self.output_sha256),
             end: match self.end {
                 End::Exit { .. } => Ending::Exit,
@@ -228,8 +318,8 @@ impl Contents {
     /// Checks all that readers rely on without checking it again. That includes a bound on every
     /// number by which anybody loops or allocates: `docs/internals/recording-format.md` lists them.
     fn check(&self) -> Result<(), &'static str> {
-        require(self.pieces().all(Piece::is_within_limits), "names a chunk of an impossible size")?;
-        require(self.program.len() <= MAX_PROGRAM_BYTES, "names too large a program")?;
+        require(self.streams().iter().all(|stream| stream.is_within_limits), IMPOSSIBLE_CHUNK)?;
+        require(self.program.len <= MAX_PROGRAM_BYTES, "names too large a program")?;
         require(self.pages <= MEMORY_END / PAGE_SIZE as u32, "claims more pages than memory has")?;
         let fewest = u64::from(matches!(self.end, End::Exit { .. }));
         let possible = (fewest..=MAX_INSTRUCTIONS).contains(&self.instructions.0);
@@ -246,12 +336,12 @@ impl Contents {
         let sizes = possible_sizes(self.pages);
         let (mut instructions, mut end) = (InstructionCount(0), 0);
         let mut chain_limit = chain_allowance(0);
-        for checkpoint in &self.checkpoints {
+        for checkpoint in self.checkpoints.iter() {
             let in_order = instructions < checkpoint.instructions && end < checkpoint.end;
             require(in_order, "lists checkpoints out of order")?;
             let within = checkpoint.instructions < self.instructions
-                && checkpoint.end <= self.states.len()
-                && checkpoint.input_position.0 <= self.inputs.bytes.len();
+                && checkpoint.end <= self.states.len
+                && checkpoint.input_position.0 <= self.inputs.bytes.len;
             require(within, "lists a checkpoint past the end of the run")?;
             if checkpoint.is_key {
                 chain_limit = checkpoint.end + chain_allowance(checkpoint.end - end);
@@ -267,18 +357,38 @@ impl Contents {
         }
         require(self.instructions.0 - instructions.0 <= MAX_CHECKPOINT_GAP, TOO_FAR_APART)?;
         // A checkpoint at the very end of a run is stored, but not listed.
-        require(self.states.len() - end <= *sizes.end(), "lists bytes that belong to no checkpoint")
+        require(self.states.len - end <= *sizes.end(), "lists bytes that belong to no checkpoint")
     }
 }
 
-impl Log {
-    pub(crate) fn events(&self) -> u64 {
+impl StoredStream {
+    fn decode(decoder: &mut Decoder) -> Option<StoredStream> {
+        let (mut len, mut is_within_limits) = (0, true);
+        let pieces = decoder.list(|piece: &Piece| {
+            len += u64::from(piece.len);
+            is_within_limits &= piece.is_within_limits();
+        })?;
+        Some(StoredStream { pieces, len, is_within_limits })
+    }
+
+    pub(crate) fn unpack(&self) -> Stream {
+        Stream::new(self.pieces.iter().collect())
+    }
+}
+
+impl StoredLog {
+    fn decode(decoder: &mut Decoder) -> Option<StoredLog> {
+        Some(StoredLog { index: decoder.list(|_| ())?, bytes: StoredStream::decode(decoder)? })
+    }
+
+    fn events(&self) -> u64 {
         self.index.last().map_or(0, |block| block.summary.numbers.last + 1)
     }
 
     fn check(&self, instructions: InstructionCount, longest: u64) -> Result<(), &'static str> {
         let (mut number, mut position, mut instruction, mut time) = (0, 0, 0, 0);
-        for block @ Block { summary, .. } in self.index.iter() {
+        for block @ Block { piece, summary } in self.index.iter() {
+            require(piece.is_within_limits(), IMPOSSIBLE_CHUNK)?;
             let ranges = [summary.numbers, summary.positions, summary.instructions, summary.times];
             let ascends = |range: &Range| range.first <= range.last;
             let in_order = ranges.iter().chain(summary.channels.iter().flatten()).all(ascends)
@@ -288,7 +398,7 @@ impl Log {
                 && summary.times.first >= time;
             require(in_order, "lists events out of order")?;
             let possible = summary.numbers.last - number < MAX_BLOCK_EVENTS
-                && summary.positions.last < self.bytes.len()
+                && summary.positions.last < self.bytes.len
                 && summary.instructions.last < instructions.0
                 && summary.channels != [None; 2]
                 && (1..=longest).contains(&summary.longest.into())
@@ -297,7 +407,7 @@ impl Log {
             (number, position) = (summary.numbers.last + 1, summary.positions.last + 1);
             (instruction, time) = (summary.instructions.last + 1, summary.times.last);
         }
-        require(position == self.bytes.len(), "lists bytes that belong to no event")
+        require(position == self.bytes.len, "lists bytes that belong to no event")
     }
 }
 

@@ -4,18 +4,24 @@
 //! store need keep only the newest manifest, and a few dozen bytes for each earlier one. A length
 //! that ends between two checkpoints also needs its [`Tail`].
 
-use std::sync::Arc;
+use std::{
+    io::{self, BufWriter, Write},
+    sync::Arc,
+};
 
 use contrail_machine::{End, Fault, InstructionCount};
 use object_store::ObjectStore;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Chunk, Error, Manifest, RecordingId,
-    manifest::{Contents, Log},
+    Chunk, ChunkSet, Error, Manifest, RecordingId,
+    checkpoint::Checkpoint,
+    index::Block,
+    manifest::{MAGIC, StoredContents, StoredLog},
     state_hash::StateHash,
     storage::Storage,
-    stream::Stream,
+    stored_list::{Shortened, StoredList},
+    stream::Piece,
     tail::Tail,
 };
 
@@ -36,6 +42,26 @@ pub struct Prefix {
     tail: Option<Box<Tail>>,
 }
 
+/// An earlier length. It encodes as its `Contents` would.
+#[derive(Serialize)]
+struct Truncated<'a> {
+    instructions: InstructionCount,
+    end: End,
+    final_state: StateHash,
+    output_sha256: [u8; 32],
+    pages: u32,
+    program: Shortened<'a, Piece>,
+    states: Shortened<'a, Piece>,
+    checkpoints: Shortened<'a, Checkpoint>,
+    logs: [(Shortened<'a, Block>, Shortened<'a, Piece>); 2],
+}
+
+/// Hashes all that it passes on.
+struct Hashing<W>(blake3::Hasher, W);
+
+/// By how much an earlier manifest can be longer than a later one: its numbers and its tail differ.
+const GROWTH_BYTES_MAX: usize = 1024;
+
 impl Prefix {
     /// Whether the length may name chunks that later ones do not.
     pub fn has_tail(&self) -> bool {
@@ -47,15 +73,15 @@ impl Prefix {
     }
 
     /// What `contents` has in the places of this length's last entries.
-    fn tail_in(&self, contents: &Contents) -> Tail {
-        fn last_of<T: Copy>(list: &[T], count: usize) -> Option<T> {
-            list.get(count.checked_sub(1)?).copied()
+    fn tail_in(&self, contents: &StoredContents) -> Tail {
+        fn last_of<T: Copy + DeserializeOwned>(list: &StoredList<T>, count: usize) -> Option<T> {
+            list.get(count.checked_sub(1)?)
         }
         let logs = [(&contents.inputs, self.logs[0]), (&contents.outputs, self.logs[1])];
         Tail {
-            states: last_of(contents.states.pieces(), self.state_chunks),
+            states: last_of(&contents.states.pieces, self.state_chunks),
             blocks: logs.map(|(log, [blocks, _])| last_of(&log.index, blocks)),
-            bytes: logs.map(|(log, [_, chunks])| last_of(log.bytes.pieces(), chunks)),
+            bytes: logs.map(|(log, [_, chunks])| last_of(&log.bytes.pieces, chunks)),
         }
     }
 }
@@ -64,13 +90,13 @@ impl Manifest {
     /// `None` unless the recording is cut short.
     pub fn prefix(&self) -> Option<Prefix> {
         let contents = &self.contents;
-        let counts = |log: &Log| [log.index.len(), log.bytes.pieces().len()];
+        let counts = |log: &StoredLog| [log.index.len(), log.bytes.pieces.len()];
         (contents.end == End::Fault(Fault::CutShort)).then(|| Prefix {
             instructions: contents.instructions,
             final_state: contents.final_state.0,
             output_sha256: contents.output_sha256,
             pages: contents.pages,
-            state_chunks: contents.states.pieces().len(),
+            state_chunks: contents.states.pieces.len(),
             checkpoints: contents.checkpoints.len(),
             logs: [&contents.inputs, &contents.outputs].map(counts),
             tail: Tail::of(contents).map(Box::new),
@@ -98,50 +124,85 @@ impl Manifest {
 
     /// All of [`continues`](Self::continues) that takes no chunk.
     pub fn continues_lists(&self, id: RecordingId, prefix: &Prefix) -> bool {
-        let Contents { checkpoints, inputs, outputs, .. } = &self.contents;
-        let first_new_event = |(log, [blocks, _]): (&Log, [usize; 2])| {
+        let StoredContents { checkpoints, inputs, outputs, .. } = &self.contents;
+        let first_new_event = |(log, [blocks, _]): (&StoredLog, [usize; 2])| {
             log.index.get(blocks).map(|block| InstructionCount(block.summary.instructions.first))
         };
         let events = [inputs, outputs].into_iter().zip(prefix.logs).filter_map(first_new_event);
         let checkpoint = checkpoints.get(prefix.checkpoints).map(|new| new.instructions);
         let end = Some(self.contents.instructions);
         events.chain(checkpoint).chain(end).all(|moment| moment >= prefix.instructions)
-            && self.truncated(prefix).is_some_and(|earlier| RecordingId::of(&earlier) == id)
+            && self.truncated_id(prefix) == Some(id)
     }
 
     /// The stored manifest that `prefix` was taken from, if this one continues the same run. Only
     /// its hash can tell whether it does.
     pub fn truncated(&self, prefix: &Prefix) -> Option<Vec<u8>> {
-        let contents = &self.contents;
+        let (earlier, room) = (self.cut_to(prefix)?, self.stored().len() + GROWTH_BYTES_MAX);
+        let stored = earlier.write(self.version, Vec::with_capacity(room));
+        let mut stored = stored.expect("writing to memory");
+        stored.shrink_to_fit();
+        Some(stored)
+    }
+
+    /// Those of `chunks` that the length of `prefix` does not name, if this one continues it.
+    pub fn added_since(&self, prefix: &Prefix, chunks: &ChunkSet) -> Option<ChunkSet> {
+        let Truncated { program, states, logs, .. } = &self.cut_to(prefix)?;
+        let streams = [program, states, &logs[0].1, &logs[1].1];
+        let blocks = logs.iter().flat_map(|(index, _)| index.iter()).map(|block| block.piece);
+        let pieces = streams.into_iter().flat_map(Shortened::iter).chain(blocks);
+        Some(chunks.without(pieces.map(|piece| piece.chunk)))
+    }
+
+    fn truncated_id(&self, prefix: &Prefix) -> Option<RecordingId> {
+        let hasher = self.cut_to(prefix)?.write(self.version, blake3::Hasher::new());
+        Some(RecordingId(hasher.expect("hashing cannot fail").finalize().into()))
+    }
+
+    fn cut_to(&self, prefix: &Prefix) -> Option<Truncated<'_>> {
+        let StoredContents { program, states, checkpoints, inputs, outputs, .. } = &self.contents;
         let tail = prefix.tail.as_deref().cloned().unwrap_or_default();
-        let stream =
-            |stream: &Stream, count, last| Some(shortened(stream.pieces(), count, last)?.into());
-        let log = |log: &Log, side: usize| {
-            let [blocks, chunks] = prefix.logs[side];
-            let index = shortened(&log.index, blocks, tail.blocks[side])?.into();
-            Some(Log { index, bytes: stream(&log.bytes, chunks, tail.bytes[side])? })
+        let log = |side: usize| {
+            let (StoredLog { index, bytes }, [blocks, chunks]) =
+                ([inputs, outputs][side], prefix.logs[side]);
+            let index = index.shortened(blocks, tail.blocks[side]);
+            index.zip(bytes.pieces.shortened(chunks, tail.bytes[side]))
         };
-        let earlier = Contents {
+        Some(Truncated {
             instructions: prefix.instructions,
             end: End::Fault(Fault::CutShort),
             final_state: StateHash(prefix.final_state),
             output_sha256: prefix.output_sha256,
             pages: prefix.pages,
-            program: contents.program.clone(),
-            states: stream(&contents.states, prefix.state_chunks, tail.states)?,
-            checkpoints: contents.checkpoints.get(..prefix.checkpoints)?.to_vec(),
-            inputs: log(&contents.inputs, 0)?,
-            outputs: log(&contents.outputs, 1)?,
-        };
-        Some(earlier.encode_as(self.version))
+            program: program.pieces.shortened(program.pieces.len(), None)?,
+            states: states.pieces.shortened(prefix.state_chunks, tail.states)?,
+            checkpoints: checkpoints.shortened(prefix.checkpoints, None)?,
+            logs: [log(0)?, log(1)?],
+        })
     }
 }
 
-/// The first `count` entries of `list`, with `last` in place of the last of those if it is given.
-fn shortened<T: Copy>(list: &[T], count: usize, last: Option<T>) -> Option<Vec<T>> {
-    let mut entries = list.get(..count)?.to_vec();
-    if let Some(last) = last {
-        *entries.last_mut()? = last;
+impl Truncated<'_> {
+    /// Writes what `seal` would give, a little at a time.
+    fn write<W: Write>(&self, version: u32, mut writer: W) -> io::Result<W> {
+        writer.write_all(MAGIC)?;
+        writer.write_all(&version.to_le_bytes())?;
+        let body = BufWriter::new(Hashing(blake3::Hasher::new(), writer));
+        let body = postcard::to_io(self, body).map_err(io::Error::other)?;
+        let Hashing(checksum, mut writer) =
+            body.into_inner().map_err(io::IntoInnerError::into_error)?;
+        writer.write_all(checksum.finalize().as_bytes())?;
+        Ok(writer)
     }
-    Some(entries)
+}
+
+impl<W: Write> Write for Hashing<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        self.1.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.1.flush()
+    }
 }

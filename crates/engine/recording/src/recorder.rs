@@ -213,7 +213,8 @@ fn record_with(
 
     let mut file = ElfFile::with_capacity(elf.len())?;
     file.append(elf);
-    Ok(Recording::new(storage, manifest, file, &program))
+    let contents = manifest.unpack();
+    Ok(Recording::new(storage, manifest, contents, file, &program))
 }
 
 /// Records into a store of its own, which lives as long as the recording.

@@ -2,13 +2,14 @@
 
 use std::{fmt::Debug, ops::Range, path::Path, sync::Arc};
 
+use bytes::Bytes;
 use contrail_jit::Native;
 use contrail_machine::{End, InstructionCount, LoadError, PAGE_SIZE, Program};
 use object_store::ObjectStore;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Error, Facts, Manifest, RecordingId, Side,
+    ChunkHash, Error, Facts, MANIFEST_NAME, Manifest, RecordingId, Side,
     elf::ElfFile,
     manifest::{Contents, Log},
     storage::{Storage, block_on},
@@ -20,8 +21,6 @@ use crate::{
 const BOOKKEEPING_BYTES_PER_PAGE: u64 = 128;
 /// The table of page states and a decompressor.
 const FIXED_REPLAY_BYTES: u64 = 1 << 20;
-/// A manifest's lists are larger in memory, and each is copied once as it is parsed.
-const PARSING_BYTES_PER_STORED_BYTE: u64 = 4;
 
 /// Cheap to clone. It holds the manifest and the program, and fetches all else when asked.
 #[derive(Clone, Debug)]
@@ -33,6 +32,7 @@ pub struct Recording {
 #[derive(Debug)]
 struct Shared {
     manifest: Manifest,
+    contents: Contents,
     elf: ElfFile,
     /// The program, and its native code for as long as the recording is open.
     native: Native,
@@ -93,18 +93,16 @@ impl Recording {
     async fn open_in(storage: Storage, limit: u64) -> Result<Recording, Error> {
         let stored = storage.fetch_manifest().join().await?.ok_or(Error::Missing)?;
         let reader = storage.clone();
-        storage.compute(move || Recording::load(reader, &stored, limit)).join().await
+        storage.compute(move || Recording::load(reader, stored, limit)).join().await
     }
 
-    fn load(storage: Storage, stored_manifest: &[u8], limit: u64) -> Result<Recording, Error> {
+    fn load(storage: Storage, stored_manifest: Bytes, limit: u64) -> Result<Recording, Error> {
         let too_large = || Error::TooLarge { what: "recording's program, in memory,", limit };
-        if stored_manifest.len() as u64 * PARSING_BYTES_PER_STORED_BYTE > limit {
-            return Err(too_large());
-        }
-        let manifest = Manifest::parse(stored_manifest)?;
+        let manifest = Manifest::from_stored(stored_manifest)?;
         let left = limit.checked_sub(manifest.memory_bytes()).ok_or_else(too_large)?;
 
-        let stream = &manifest.contents.program;
+        let contents = manifest.unpack();
+        let stream = &contents.program;
         let mut reader = StreamReader::new(&storage, stream, "the program");
         reader.seek(0..stream.len());
         let mut elf = ElfFile::with_capacity(stream.len() as usize)?;
@@ -121,13 +119,13 @@ impl Recording {
                 return Err(Error::damaged("the program", format!("cannot be loaded: {error}")));
             }
         };
-        if program.pages() > manifest.contents.pages as usize {
+        if program.pages() > contents.pages as usize {
             return Err(Error::damaged(
                 "the manifest",
                 "claims fewer pages than its program loads",
             ));
         }
-        let recording = Recording::new(storage, manifest, elf, &Arc::new(program));
+        let recording = Recording::new(storage, manifest, contents, elf, &Arc::new(program));
         if recording.memory_bytes() > limit {
             return Err(too_large());
         }
@@ -137,11 +135,12 @@ impl Recording {
     pub(crate) fn new(
         storage: Storage,
         manifest: Manifest,
+        contents: Contents,
         elf: ElfFile,
         program: &Arc<Program>,
     ) -> Recording {
         let (native, meeting) = (Native::of(program), Meeting::default());
-        Recording { shared: Arc::new(Shared { manifest, elf, native, meeting }), storage }
+        Recording { shared: Arc::new(Shared { manifest, contents, elf, native, meeting }), storage }
     }
 
     /// What keeping the recording open costs: its manifest, its ELF file with the symbols in it, and its
@@ -168,6 +167,15 @@ impl Recording {
 
     pub fn manifest(&self) -> &Manifest {
         &self.shared.manifest
+    }
+
+    /// Whether this is the name of its manifest, or of one of its chunks.
+    pub fn names(&self, object: &str) -> bool {
+        let hash = object.rsplit('/').next().and_then(|hash| hash.parse::<ChunkHash>().ok());
+        match hash.filter(|hash| hash.name() == object) {
+            Some(hash) => self.contents().has_chunk(hash),
+            None => object == MANIFEST_NAME,
+        }
     }
 
     /// The exit code, or the fault.
@@ -223,7 +231,7 @@ impl Recording {
     }
 
     pub(crate) fn contents(&self) -> &Contents {
-        &self.shared.manifest.contents
+        &self.shared.contents
     }
 
     pub(crate) fn storage(&self) -> &Storage {

@@ -26,8 +26,8 @@ pub(crate) struct Piece {
     pub(crate) len: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "Vec<Piece>", into = "Vec<Piece>")]
+#[derive(Clone, Debug, Serialize)]
+#[serde(into = "Vec<Piece>")]
 pub(crate) struct Stream {
     pieces: Arc<[Piece]>,
     /// The offset just past each piece.
@@ -81,6 +81,15 @@ impl Piece {
 }
 
 impl Stream {
+    pub(crate) fn new(pieces: Arc<[Piece]>) -> Stream {
+        let mut end = 0;
+        let ends = pieces.iter().map(|piece| {
+            end += u64::from(piece.len);
+            end
+        });
+        Stream { ends: ends.collect(), pieces }
+    }
+
     /// Waits until the chunks are stored.
     pub(crate) fn from_draft(tickets: &[Ticket]) -> Result<Stream, Error> {
         tickets.iter().map(Ticket::wait).collect::<Result<Vec<_>, _>>().map(Stream::from)
@@ -110,11 +119,7 @@ impl Stream {
 
 impl From<Vec<Piece>> for Stream {
     fn from(pieces: Vec<Piece>) -> Stream {
-        let ends = pieces.iter().scan(0, |end, piece| {
-            *end += u64::from(piece.len);
-            Some(*end)
-        });
-        Stream { ends: ends.collect(), pieces: pieces.into() }
+        Stream::new(pieces.into())
     }
 }
 

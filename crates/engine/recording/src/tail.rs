@@ -10,7 +10,7 @@ use crate::{
     Error,
     extent::reserve,
     index::{Block, BlockDecoder},
-    manifest::Contents,
+    manifest::StoredContents,
     storage::Storage,
     stream::Piece,
 };
@@ -34,13 +34,13 @@ pub(crate) struct Tail {
 
 impl Tail {
     /// `None` for a length that ends at a checkpoint, which is stored but not listed.
-    pub(crate) fn of(contents: &Contents) -> Option<Tail> {
+    pub(crate) fn of(contents: &StoredContents) -> Option<Tail> {
         let listed_bytes = contents.checkpoints.last().map_or(0, |checkpoint| checkpoint.end);
         let logs = [&contents.inputs, &contents.outputs];
-        (contents.states.len() == listed_bytes).then(|| Tail {
-            states: contents.states.pieces().last().copied(),
-            blocks: logs.map(|log| log.index.last().copied()),
-            bytes: logs.map(|log| log.bytes.pieces().last().copied()),
+        (contents.states.len == listed_bytes).then(|| Tail {
+            states: contents.states.pieces.last(),
+            blocks: logs.map(|log| log.index.last()),
+            bytes: logs.map(|log| log.bytes.pieces.last()),
         })
     }
 

@@ -24,8 +24,8 @@ impl Manifest {
         let times = self.times();
         let Some((Time(0), last)) = times else { return Ok(times) };
         let sets_the_clock =
-            |block: &&Block| block.summary.times.last > 0 || block.summary.channels[0].is_some();
-        let Some(&block) = self.contents.inputs.index.iter().find(sets_the_clock) else {
+            |block: &Block| block.summary.times.last > 0 || block.summary.channels[0].is_some();
+        let Some(block) = self.contents.inputs.index.iter().find(sets_the_clock) else {
             return Ok(times);
         };
         let (storage, memory) = (Storage::new(store), reserve_for(block).await);

@@ -8,11 +8,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_recording::{ChunkHash, InBulk, MANIFEST_NAME, RecordingId, WholeObjects};
 use contrail_store::{CacheError, ChunkCache};
+use futures::future::OptionFuture;
 use object_store::Extensions;
 use object_store::path::Path;
 use tokio::sync::Semaphore;
 
 use crate::reading::{ChunkNames, Found, Reader};
+use crate::turns::Turn;
 use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId};
 
@@ -114,8 +116,11 @@ impl WholeObjects for Cached {
         let has_fetched = AtomicBool::new(false);
         let fetch = || async {
             has_fetched.store(true, Ordering::Relaxed);
-            let _turn = line.acquire().await.expect("the lines are never closed");
-            match catalog.find(self.id, Reader::Worker(folders.get(&self.id).await), hash).await? {
+            // A manifest waits for a turn of its own, and must keep no chunk waiting meanwhile.
+            let is_chunk = hash.0 != self.id.0;
+            let _place = OptionFuture::from(is_chunk.then(|| line.acquire())).await;
+            let reader = Reader::Worker(folders.get(&self.id).await);
+            match catalog.find(self.id, reader, hash, &mut Turn::default()).await? {
                 Found::Sound(found_in, bytes) => {
                     folders.insert(self.id, found_in).await;
                     Ok(bytes)

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::StreamExt;
@@ -28,6 +29,8 @@ pub(crate) struct Hesitant {
     pub(crate) barrier: RwLock<()>,
     pub(crate) reads_begun: AtomicUsize,
     pub(crate) paths_read: Mutex<Vec<Path>>,
+    /// Those of which only the size was asked.
+    pub(crate) paths_measured: Mutex<Vec<Path>>,
     /// Reads of the bytes of an object whose path has this never end.
     pub(crate) unreadable: Mutex<Option<&'static str>>,
     /// Nor does any read of an object whose path begins with this, be it only for its size.
@@ -38,6 +41,18 @@ pub(crate) struct Hesitant {
     pub(crate) removals_stuck: Arc<AtomicUsize>,
     /// Writes fail if their paths begin with this.
     pub(crate) unwritable: Mutex<Option<&'static str>>,
+}
+
+impl Hesitant {
+    /// A second after the first. Reads that have not begun by then can only make the count smaller.
+    pub(crate) async fn count_stuck_reads(&self) -> usize {
+        let stuck = || self.reads_stuck.load(Ordering::Relaxed);
+        while stuck() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        stuck()
+    }
 }
 
 async fn hesitate<T>(request: impl Future<Output = T>) -> T {
@@ -70,7 +85,8 @@ impl ObjectStore for Hesitant {
 
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
         self.reads_begun.fetch_add(1, Ordering::Relaxed);
-        self.paths_read.lock().unwrap().push(path.clone());
+        let paths = if how.head { &self.paths_measured } else { &self.paths_read };
+        paths.lock().unwrap().push(path.clone());
         drop(self.barrier.read().await);
         if self.unanswered.lock().unwrap().is_some_and(|start| path.as_ref().starts_with(start)) {
             std::future::pending::<()>().await;

@@ -8,6 +8,7 @@ mod growing;
 mod held_up;
 mod hesitant;
 mod identity;
+mod large_manifests;
 mod memory;
 mod mending;
 mod quota;
@@ -47,7 +48,7 @@ async fn an_upload_resumes_and_is_saved_only_when_it_is_whole() {
     catalog.put_chunk(upload, &ada, hash, chunk).await.unwrap();
     let refused = catalog.finish(upload, &ada, sample.manifest.clone()).await;
     let lacking = sample.chunks.len() - 1;
-    assert!(matches!(refused, Err(Error::Incomplete { missing, .. }) if missing.len() == lacking));
+    assert!(matches!(refused, Err(Error::Incomplete { missing, .. }) if missing == lacking));
     let refused = catalog.finish(upload, &ada, sample.manifest.slice(..40)).await;
     assert!(matches!(refused, Err(Error::BadManifest(_))), "{refused:?}");
     let refused = catalog.finish(upload, &ada, other.manifest).await;

@@ -36,13 +36,16 @@ fn is_manifest(path: &Path) -> bool {
 async fn stray_chunks_for_a_saved_recording_share_one_reading_of_its_manifest() {
     let Fixture { catalog, store, .. } = &Fixture::start().await;
     let folder = Sample::new(1).upload(catalog).await.unwrap().folder;
-    store.paths_read.lock().unwrap().clear();
+    let requests = [&store.paths_read, &store.paths_measured];
+    requests.iter().for_each(|paths| paths.lock().unwrap().clear());
     let ada = user("ada");
     let put = |_| catalog.put_chunk(folder, &ada, ChunkHash::of(b"x"), "x".into());
     for outcome in join_all((0..20).map(put)).await {
         assert!(matches!(outcome, Err(Error::ForeignChunk { .. })), "{outcome:?}");
     }
-    assert_eq!(store.paths_read.lock().unwrap().iter().filter(|it| is_manifest(it)).count(), 1);
+    for paths in requests {
+        assert_eq!(paths.lock().unwrap().iter().filter(|it| is_manifest(it)).count(), 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -50,7 +53,7 @@ async fn only_a_few_recordings_are_loaded_at_once_and_heavy_ones_still_open() {
     let Fixture { catalog, store, .. } = &Fixture::start().await;
     let samples = upload_programs(catalog, 24, 1 << 20).await;
     let (shelf, _folder) = shelf(catalog, 16 << 20);
-    store.paths_read.lock().unwrap().clear();
+    store.reads_begun.store(0, Ordering::Relaxed);
     let open = |id| {
         let shelf = &shelf;
         async move { shelf.open(id).await.map(drop) }
@@ -59,7 +62,7 @@ async fn only_a_few_recordings_are_loaded_at_once_and_heavy_ones_still_open() {
     let release = async {
         // Loads that have not begun by then can only make the count smaller.
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let begun = store.paths_read.lock().unwrap().len();
+        let begun = store.reads_begun.load(Ordering::Relaxed);
         drop(barrier);
         begun
     };
@@ -175,20 +178,11 @@ async fn only_a_few_requests_at_once_read_a_manifest_that_etcd_lacks() {
 
     *store.unreadable.lock().unwrap() = Some("/growing/");
     let (ada, choice) = (user("ada"), Choice::default());
-    let stuck = || store.reads_stuck.load(Ordering::Relaxed);
-    let begun = async {
-        while stuck() == 0 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        // Reads that have not begun by then can only make the count smaller.
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        stuck()
-    };
     tokio::select! {
         _ = join_all((0..32).map(|_| catalog.choose(lengths[0].id, &choice, &ada))) => {
             panic!("none has read the manifest");
         }
-        begun = begun => assert!(begun <= 4, "{begun} were reading the manifest at once"),
+        begun = store.count_stuck_reads() => assert!(begun <= 4, "{begun} were reading the manifest at once"),
     }
     *store.unreadable.lock().unwrap() = None;
     catalog.rebuild().await.unwrap();

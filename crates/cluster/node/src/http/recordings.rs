@@ -111,9 +111,11 @@ async fn put_manifest(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Extension(audit): Extension<AuditNote>,
+    allowance: Allowance,
     Path(id): Path<String>,
     RawBody(manifest): RawBody<MAX_MANIFEST_BYTES>,
 ) -> Result<Json<SavedRecording>, ApiError> {
+    allowance.try_reserve(contrail_catalog::bytes_to_finish(manifest.len() as u64))?;
     let (upload, token, user) = (parse("upload ID", &id)?, caller.0.clone(), user(caller));
     let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
     tracing::info!(recording = %entry.length.id, %upload, user = user.name, "saved a recording");

@@ -162,16 +162,13 @@ impl Draft {
             inputs: self.inputs.wait()?,
             outputs: self.outputs.wait()?,
         };
-        let stored = contents.encode();
-        let manifest = Manifest::parse(&stored)?;
+        let manifest = Manifest::from_stored(contents.encode().into())?;
+        let stored = manifest.stored().clone();
         if is_first {
             refuse_to_overwrite(&writer.storage)?;
         }
         let own = writer.clone();
-        writer
-            .storage
-            .spawn(async move { own.put(MANIFEST_NAME.into(), stored.into()).await })
-            .wait()?;
+        writer.storage.spawn(async move { own.put(MANIFEST_NAME.into(), stored).await }).wait()?;
         Ok(manifest)
     }
 }
