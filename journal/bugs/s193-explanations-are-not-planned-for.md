@@ -1,8 +1,11 @@
-# S193. Explanations have no place in a node's plan of its memory
+# S193. Explanations had no place in a node's plan of its memory
 
-**Open.** It was found by reading, and no fix has been tried.
+**How it showed.** Found by reading. [S190](s190-explanations-fill-the-node.md) bounded what one explanation holds in the front, such as 64 MiB for its trail's text, and a node makes four at once.
+`MemoryPlan` set nothing aside for them, so a node whose pools and executors were all full could pass its `memory`.
 
-**Cause.** [S190](s190-explanations-fill-the-node.md) bounds what one explanation holds in the front, such as 64 MiB for its trail's text, and a node makes four at once. `MemoryPlan` sets nothing aside for them.
-So a node whose pools and executors are all full can pass its `memory`. Four trails alone would take 256 MiB, which is more than a node of 4 GiB has before its engine is at its least.
+**Fix.** An explanation holds less: it keeps a trail's legs and not its text, and a job has at most 2,048 requests. It charges what still grows (`app/explain/src/memory.rs`): its trail, a batch of searches, its path,
+and each finding before that is gathered. It has 4 MiB of its own, and borrows the rest from a pool of 48. The plan has those 64 MiB from the views ([S194](s194-views-hold-more-than-is-planned.md)).
 
-**Test.** `cluster/node/src/memory.rs` `the_plan_has_room_for_an_explanation` is expected to fail. It checks the plan's sums, and measures no process.
+**Tests.** `cluster/node/src/memory.rs` `the_plan_has_room_for_an_explanation`, which failed before, and `only_a_large_explanation_needs_the_pool`. The charges are estimates from the structures: no test measures a process.
+
+**Cost.** An explanation of over half a million legs, or with a finding of over 5 MiB, is `over_budget`, also on one machine. One of over 30,000 legs or sites can be `busy` midway, if other large ones have the pool.

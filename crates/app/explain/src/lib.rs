@@ -8,6 +8,7 @@
 //! engine's executors. What remains only joins paths of at most a few hundred steps.
 
 mod describe;
+mod memory;
 mod path;
 mod rests;
 mod route;
@@ -18,13 +19,17 @@ mod symbols;
 mod tracer;
 mod trail;
 
+use std::sync::Arc;
+
 use contrail_api::{ApiError, Big, ErrorCode, Explanation, ExplanationRequest};
 use contrail_engine::{Admission, Engine, Failure, Findings, Inspection, Inspector, Leg, Progress};
 use contrail_machine::Position;
 use contrail_recording::{Recording, RecordingId, Side};
 
+pub use crate::memory::{BORROWED_BYTES_MAX, MemoryPool, OWN_BYTES};
 use crate::{
     describe::DescribePath,
+    memory::{Holder, Memory},
     path::Path,
     route::{FindRoute, Trail},
     stage::{Byte, FindOrigins, ReadContent, Subject, TraceLeg},
@@ -44,6 +49,7 @@ pub const INSPECTORS: &[Inspector] = &[
 pub struct Explainer {
     engine: Engine,
     moves_max: usize,
+    pool: Option<Arc<dyn MemoryPool>>,
 }
 
 /// One explanation under way.
@@ -52,6 +58,7 @@ struct Inquiry<'a> {
     /// An open one would take room from others for as long as the replays last.
     recording: RecordingId,
     subject: Subject,
+    memory: Memory,
     report: &'a (dyn Fn(Activity) + Sync),
 }
 
@@ -83,12 +90,23 @@ pub enum Error {
 const MOVES_MAX: u64 = 1 << 22;
 /// The log of one leg's moves takes at most one part in this many of a core's memory.
 const LOG_MEMORY_DIVISOR: u64 = 4;
+/// Each task of a job is sent all of its requests, and the front holds each in two forms.
+const REQUESTS_PER_JOB_MAX: usize = 2048;
+/// In the trail, and in the search for the legs that rest.
+const BYTES_PER_LEG: usize = 100;
+/// For a finding, as it came and decoded. A single move grows the most.
+const BYTES_PER_ENCODED_BYTE: usize = 10;
 
 impl Explainer {
     pub fn new(engine: Engine) -> Explainer {
         let core_bytes = engine.config().memory_bytes / u64::from(engine.config().cores.max(1));
         let moves = core_bytes / LOG_MEMORY_DIVISOR / BYTES_PER_ENTRY as u64;
-        Explainer { engine, moves_max: moves.clamp(1, MOVES_MAX) as usize }
+        Explainer { engine, moves_max: moves.clamp(1, MOVES_MAX) as usize, pool: None }
+    }
+
+    /// For one explanation at a time, which is `Busy` if `pool` has no room for it.
+    pub fn borrowing_from(self, pool: Arc<dyn MemoryPool>) -> Explainer {
+        Explainer { pool: Some(pool), ..self }
     }
 
     /// Sets how many moves one replay logs before it cuts its leg into shorter stages.
@@ -106,7 +124,8 @@ impl Explainer {
         let reader = self.engine.open(recording).await?;
         let subject = tokio::task::spawn_blocking(move || Subject::find(&reader, request)).await;
         let subject = subject.map_err(|error| Error::Internal(error.to_string()))??;
-        let inquiry = Inquiry { engine: &self.engine, recording, subject, report };
+        let memory = Memory::new(self.pool.clone());
+        let inquiry = Inquiry { engine: &self.engine, recording, subject, memory, report };
         let no_flow = Explanation { flows: false, steps: Vec::new(), instructions_traced: Big(0) };
         let legs = match route::trail(&inquiry).await? {
             Trail::Found(legs) => Some(legs),
@@ -123,7 +142,7 @@ impl Explainer {
         let mut described = inquiry.inspect(&[DescribePath(path.into_folds())]).await?;
         Ok(Explanation {
             flows: true,
-            steps: described.expect_next().await?.0,
+            steps: inquiry.next_of(&mut described).await?.0,
             instructions_traced,
         })
     }
@@ -136,6 +155,15 @@ impl Inquiry<'_> {
         self.engine.inspect(self.recording, policy, inspections, Admission::Granted).await
     }
 
+    /// It stays charged until the next finding comes.
+    async fn next_of<I: Inspection>(
+        &self,
+        findings: &mut Findings<I>,
+    ) -> Result<I::Finding, Failure> {
+        let admit = |bytes| self.memory.charge(Holder::Finding, bytes * BYTES_PER_ENCODED_BYTE);
+        findings.expect_next_if(admit).await
+    }
+
     /// Traces the legs side by side and joins their paths. `None` if there is no flow.
     async fn trace(&self, mut legs: Vec<Leg>, moves_max: usize) -> Result<Option<Path>, Error> {
         let Inquiry { subject, report, .. } = *self;
@@ -143,10 +171,12 @@ impl Inquiry<'_> {
         let (mut path, mut done, mut next) = (Path::default(), 0, 0);
         report(Activity::Tracing { done, total });
         while next < legs.len() {
-            let rest = legs[next..].iter().map(|&leg| TraceLeg { subject, leg, moves_max });
+            let batch_end = legs.len().min(next + REQUESTS_PER_JOB_MAX);
+            let rest =
+                legs[next..batch_end].iter().map(|&leg| TraceLeg { subject, leg, moves_max });
             let mut traced = self.inspect(&Vec::from_iter(rest)).await?;
-            while let Some(&leg) = legs.get(next) {
-                match (leg, traced.expect_next().await?) {
+            while let Some(&leg) = legs[..batch_end].get(next) {
+                match (leg, self.next_of(&mut traced).await?) {
                     (_, Some(part)) => path.append(part),
                     // A trail says nothing of a source and a sink that lie in one summary.
                     (Leg { from: None, to: None, .. }, None) => return Ok(None),
@@ -155,6 +185,7 @@ impl Inquiry<'_> {
                         return Err(Error::Internal(problem));
                     }
                 }
+                self.memory.charge(Holder::Path, path.memory_bytes())?;
                 (done, next) = (done + subject.span_of(leg).len(), next + 1);
                 report(Activity::Tracing { done, total });
                 // The value is in another lane than the trail said, so the next leg starts again.

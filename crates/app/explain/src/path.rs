@@ -86,6 +86,11 @@ impl Path {
         }
     }
 
+    /// A site's entry lies in a table that may be more than half empty.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.folds.capacity() * size_of::<Fold>() + self.sites_held() * 3 * size_of::<(Site, u64)>()
+    }
+
     pub(crate) fn into_folds(mut self) -> Vec<Fold> {
         self.shorten();
         self.folds

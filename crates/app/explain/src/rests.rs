@@ -12,7 +12,9 @@ use std::{
 
 use contrail_engine::Leg;
 
-use crate::{Error, Inquiry, shadow::Location, stage::ReadContent, tracer::Waypoint};
+use crate::{
+    Error, Inquiry, REQUESTS_PER_JOB_MAX, shadow::Location, stage::ReadContent, tracer::Waypoint,
+};
 
 /// The legs of a trail that must be traced. Its last leg ends at the sink, and so never rests.
 pub(crate) async fn leave_out(
@@ -29,9 +31,11 @@ pub(crate) async fn leave_out(
             let location = Location(legs[index].from.expect("the leg before has left it there"));
             ReadContent(Waypoint { at: legs[index].span.start, location })
         };
-        let mut findings = inquiry.inspect(&Vec::from_iter(unread.iter().map(read))).await?;
-        for index in unread {
-            contents.insert(index, findings.expect_next().await?);
+        for batch in Vec::from_iter(unread).chunks(REQUESTS_PER_JOB_MAX) {
+            let mut findings = inquiry.inspect(&Vec::from_iter(batch.iter().map(read))).await?;
+            for &index in batch {
+                contents.insert(index, inquiry.next_of(&mut findings).await?);
+            }
         }
 
         rests.retain(|rest| contents[&rest.start] != contents[&rest.end]);

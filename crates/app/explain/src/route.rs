@@ -12,7 +12,8 @@ use contrail_machine::{Position, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Inquiry,
+    BYTES_PER_LEG, Error, Inquiry, REQUESTS_PER_JOB_MAX,
+    memory::Holder,
     shadow::Location,
     stage::{Byte, FindOrigins},
 };
@@ -45,6 +46,10 @@ type Origins = BTreeMap<(usize, Option<u32>), u32>;
 
 /// Each segment's search lists all the copies so far, and each task of a batch is sent all of it.
 const HOLDERS_PER_BATCH: usize = 1 << 20;
+/// In its search, in the request for that, and encoded.
+const BYTES_PER_LISTED_LOCATION: usize = 16;
+/// In the route, in the lists that the searches are made from, and with its origin.
+const BYTES_PER_STAY: usize = 256;
 
 impl Inspection for FindRoute {
     const NAME: &str = "find a route";
@@ -68,14 +73,15 @@ pub(crate) async fn trail(inquiry: &Inquiry<'_>) -> Result<Trail, Error> {
     let ends = [subject.source, subject.sink].map(position);
     let request = [FindRoute { manifest, manifest_bytes, ends }];
     let route = async {
-        engine
-            .inspect(recording, subject.policy, &request, Admission::Ask)
-            .await?
-            .expect_next()
-            .await
+        let mut findings =
+            engine.inspect(recording, subject.policy, &request, Admission::Ask).await?;
+        inquiry.next_of(&mut findings).await
     };
     match route.await {
         Ok(Route::Found { spans, stays }) if is_well_formed(&spans, &stays) => {
+            let bytes = spans.len() * BYTES_PER_LEG + stays.len() * BYTES_PER_STAY;
+            inquiry.memory.charge(Holder::Finding, 0)?;
+            inquiry.memory.charge(Holder::Trail, bytes)?;
             let origins = find_origins(inquiry, &spans, &stays).await?;
             Ok(walk_back(&spans, &stays, &origins).map_or(Trail::Unknown, Trail::Found))
         }
@@ -105,17 +111,20 @@ async fn find_origins(
     };
     let (mut origins, mut searches) = (Origins::new(), searches(spans.len() - 1, stays));
     while let Some(batch) = next_batch(&mut searches) {
+        let listed: usize = batch.iter().map(|search| search.holders.len()).sum();
+        inquiry.memory.charge(Holder::Searches, listed * BYTES_PER_LISTED_LOCATION)?;
         let requests = batch.iter().filter(|search| search.holders.len() != 1).map(request);
         let mut findings = inquiry.inspect(&Vec::from_iter(requests)).await?;
         for Search { segment, holders, targets } in batch {
             let found = match holders[..] {
                 [only] => vec![Some(only); targets.len()],
-                _ => findings.expect_next().await?,
+                _ => inquiry.next_of(&mut findings).await?,
             };
             let found = targets.into_iter().zip(found);
             origins.extend(found.filter_map(|(to, origin)| Some(((segment, to), origin?.0))));
         }
     }
+    inquiry.memory.charge(Holder::Searches, 0)?;
     Ok(origins)
 }
 
@@ -140,6 +149,7 @@ fn searches(last: usize, stays: &[Stay]) -> impl Iterator<Item = Search> + use<>
 fn next_batch(searches: &mut impl Iterator<Item = Search>) -> Option<Vec<Search>> {
     let (mut batch, mut holders) = (Vec::new(), 0);
     while holders < HOLDERS_PER_BATCH
+        && batch.len() < REQUESTS_PER_JOB_MAX
         && let Some(search) = searches.next()
     {
         holders += search.holders.len();

@@ -14,14 +14,12 @@ use contrail_recording::{Error, Recording, Replay, Side};
 use contrail_symbols::Symbols;
 
 use crate::requests::{Request, last_before};
-use crate::{RUN_BYTES, RUNS_MAX, RowParser, TEXT_BYTES_MAX, excerpt, state};
+use crate::{RUN_BYTES, RowParser, TEXT_BYTES_MAX, excerpt, has_room, state};
 
 /// In a hash table, and again while all are sorted.
 const SUSPECT_BYTES: usize = 4 * size_of::<(u64, Evidence)>();
 /// A site in a hash table, its least table of suspects, and the line that it becomes.
 const SITE_BYTES: usize = 1024;
-/// A guest can have as many sites as it has instructions.
-const HELD_BYTES_MAX: u64 = (RUNS_MAX * RUN_BYTES) as u64;
 /// The longest excerpt, in hex, and what is said about it.
 const LISTED_BYTES: usize = 3 * excerpt::LISTED_BYTES_MAX as usize;
 
@@ -175,10 +173,15 @@ impl DecisionReader {
     ) -> Result<bool, E> {
         let (sink, sources) = self.text.parser.parse(line);
         let sources = sources.unwrap_or_else(|| std::mem::take(&mut self.text.sources));
+        // A guest can have as many sites as it has instructions.
+        let site_bytes = SITE_BYTES + self.limit.min(count(&sources) as usize) * SUSPECT_BYTES;
+        if !has_room(self.memory_bytes(), site_bytes + sources.len() * RUN_BYTES) {
+            return Ok(false);
+        }
         let row = Row { sink, sources };
         self.add(&row, pc_at(InstructionCount(sink))?);
         self.text.sources = row.sources;
-        Ok(self.memory_bytes() < HELD_BYTES_MAX && self.text.parser.bytes < TEXT_BYTES_MAX)
+        Ok(self.text.parser.bytes < TEXT_BYTES_MAX)
     }
 
     /// Where the decisions so far were made.
@@ -378,8 +381,6 @@ mod tests {
     fn a_view_holds_no_more_than_a_node_counts_for_it() {
         let last_row = (SITE_BYTES + SUSPECT_BYTES) as u64;
         let held = sites_taken("0", SITES).1.memory_bytes() - last_row;
-        contrail_testkit::open_bug("S194", "the view holds", || {
-            assert!(held <= crate::VIEW_BYTES_MAX, "the view holds {held} bytes");
-        });
+        assert!(held <= crate::VIEW_BYTES_MAX, "the view holds {held} bytes");
     }
 }

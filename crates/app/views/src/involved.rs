@@ -10,7 +10,7 @@ use contrail_query::{Grain, Observed, Query, Range, Row, RunSet};
 use contrail_recording::{Error, Recording, Side, identities};
 
 use crate::requests::last_before;
-use crate::{AnswerReader, RUN_BYTES, RUNS_MAX, RowParser, Stop, TEXT_BYTES_MAX, excerpt};
+use crate::{AnswerReader, RUN_BYTES, RowParser, Stop, TEXT_BYTES_MAX, excerpt, has_room};
 
 /// An answer is said to hold nearly every event if it has this share of at least so many.
 const NEARLY_ALL_PERCENT: u64 = 80;
@@ -201,9 +201,12 @@ impl Ends {
 impl AnswerReader for Ends {
     fn take(&mut self, line: &str) -> bool {
         let (sink, sources) = self.parser.parse(line);
-        self.add(&Row { sink, sources: sources.unwrap_or_default() });
-        self.sinks.runs_held() + self.sources.runs_held() < RUNS_MAX
-            && self.parser.bytes < TEXT_BYTES_MAX
+        let sources = sources.unwrap_or_default();
+        if !has_room(self.memory_bytes(), (sources.len() + 1) * RUN_BYTES) {
+            return false;
+        }
+        self.add(&Row { sink, sources });
+        self.parser.bytes < TEXT_BYTES_MAX
     }
 }
 

@@ -54,12 +54,15 @@ pub enum Stop {
 
 /// The most of an answer's text that one view reads. A core parses it in about two seconds.
 const TEXT_BYTES_MAX: usize = 256 << 20;
-/// The most runs that one view holds, at 16 bytes each.
-const RUNS_MAX: usize = 4 << 20;
+/// About the most memory that one view takes, beside a long row that its caller pays for.
+pub const VIEW_BYTES_MAX: u64 = 48 << 20;
 /// What a run takes while its set is sorted.
 const RUN_BYTES: usize = size_of::<contrail_query::Range>() * 3 / 2;
-/// About the most memory that one view takes.
-pub const VIEW_BYTES_MAX: u64 = (RUNS_MAX * size_of::<contrail_query::Range>()) as u64;
+
+/// Whether a view that holds so much takes a row that adds so much. It always takes its first.
+fn has_room(held_bytes: u64, added_bytes: usize) -> bool {
+    held_bytes == 0 || held_bytes + added_bytes as u64 <= VIEW_BYTES_MAX
+}
 
 /// Consecutive rows often have the same set, such as those of a number's digits. Comparing their
 /// text is far cheaper than parsing it.
@@ -81,5 +84,34 @@ impl RowParser {
         }
         let sources = || line.parse::<contrail_query::Row>().expect(CHECKED).sources;
         (sink.parse().expect(CHECKED), is_new.then(sources))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use contrail_query::{Grain, Range};
+
+    use super::*;
+
+    const RUNS_PER_ROW: usize = 700_000;
+
+    /// How many rows of runs that are all apart `reader` holds, once it wants no more.
+    fn rows_wanted(reader: &mut impl AnswerReader) -> usize {
+        let row = |sink: usize| {
+            let runs = (sink * RUNS_PER_ROW..).take(RUNS_PER_ROW).map(|at| (2 * at).to_string());
+            format!("{sink}\t{}", Vec::from_iter(runs).join(","))
+        };
+        (0..).take_while(|&sink| reader.take(&row(sink))).count()
+    }
+
+    #[test]
+    fn no_view_takes_a_row_that_would_pass_its_memory() {
+        let mut ends = Ends::default();
+        rows_wanted(&mut ends);
+        assert!((VIEW_BYTES_MAX / 2..=VIEW_BYTES_MAX).contains(&ends.memory_bytes()));
+
+        let runs = RUNS_PER_ROW * rows_wanted(&mut PageReader::new(Grain::Byte));
+        let with_their_union = (runs * (size_of::<Range>() + RUN_BYTES)) as u64;
+        assert!((1..=VIEW_BYTES_MAX).contains(&with_their_union), "it holds {runs} runs");
     }
 }

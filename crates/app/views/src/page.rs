@@ -8,11 +8,13 @@ use contrail_query::{Grain, Range, RunSet};
 use contrail_recording::{Error, Recording, Side, identities};
 
 use crate::excerpt::{self, LISTED_BYTES_MAX};
-use crate::{AnswerReader, RUNS_MAX, RowParser, Stop, TEXT_BYTES_MAX};
+use crate::{AnswerReader, RUN_BYTES, RowParser, Stop, TEXT_BYTES_MAX, has_room};
 
 const EXCERPTS_PER_SIDE: usize = 25;
 /// Bounds the size of a reply. A single row cannot pass it, since only listed bytes count.
 const STRETCHES_MAX: usize = 1 << 16;
+/// In its group, and in the union of all groups.
+const HELD_RUN_BYTES: usize = size_of::<Range>() + RUN_BYTES;
 
 #[derive(Debug)]
 pub struct PageReader {
@@ -94,6 +96,9 @@ impl AnswerReader for PageReader {
     fn take(&mut self, line: &str) -> bool {
         let (sink, sources) = self.parser.parse(line);
         if let Some(sources) = sources {
+            if !has_room((self.runs * HELD_RUN_BYTES) as u64, sources.len() * HELD_RUN_BYTES) {
+                return false;
+            }
             self.runs += sources.len();
             self.groups.push(Group { sinks: Vec::new(), sources });
         }
@@ -105,9 +110,7 @@ impl AnswerReader for PageReader {
         self.rows += 1;
         let rows_per_excerpt =
             if self.grain == Grain::Byte { LISTED_BYTES_MAX as usize } else { 1 };
-        self.rows <= EXCERPTS_PER_SIDE * rows_per_excerpt
-            && self.runs < RUNS_MAX
-            && self.parser.bytes < TEXT_BYTES_MAX
+        self.rows <= EXCERPTS_PER_SIDE * rows_per_excerpt && self.parser.bytes < TEXT_BYTES_MAX
     }
 }
 

@@ -15,6 +15,8 @@ const BYTES_PER_CLAIM: u64 = 4 << 10;
 
 /// How many views are made at once.
 pub(crate) const VIEWS: u64 = 4;
+/// An explanation is not a saved query, and so counts in no share of a user's but this.
+pub(crate) const EXPLANATIONS: u64 = 4;
 
 /// In bytes.
 #[derive(Clone, Copy, Debug)]
@@ -105,6 +107,8 @@ impl MemoryPlan {
             + MANIFESTS_BYTES_MAX
             + contrail_answers::COPIES_BYTES_MAX
             + VIEWS * contrail_views::VIEW_BYTES_MAX
+            + EXPLANATIONS * contrail_explain::OWN_BYTES
+            + contrail_explain::BORROWED_BYTES_MAX
             + contrail_peers::QUEUED_BYTES_MAX as u64;
         let server = requests + bodies + audit_entries + streams + read_parts + long_rows;
         let beginnings = (COORDINATED_MAX * contrail_answers::UNCHARGED_BYTES_MAX) as u64;
@@ -150,8 +154,6 @@ mod tests {
             MANIFESTS_BYTES_MAX,
         ];
         let left = plan.front() - for_other_work.iter().sum::<u64>();
-        contrail_testkit::open_bug("S193", "explanations have 0 bytes", || {
-            assert!(left >= TRAIL_BYTES, "explanations have {left} bytes");
-        });
+        assert!(left >= TRAIL_BYTES, "explanations have {left} bytes");
     }
 }

@@ -11,16 +11,15 @@ use std::time::Duration;
 
 use contrail_answers::{PartMemory, Reservation};
 use contrail_api::{ApiError, ErrorCode};
+use contrail_explain::{BORROWED_BYTES_MAX, MemoryPool};
 use contrail_settings::Limits;
 use tokio::sync::Notify;
 
-use crate::memory::{MemoryPlan, VIEWS};
+use crate::memory::{EXPLANATIONS, MemoryPlan, VIEWS};
 use crate::stored::unavailable;
 
 const MIB: u64 = 1 << 20;
 pub(crate) const CONNECTIONS: u64 = 2048;
-/// An explanation is not a saved query, and so counts in no share of a user's but this.
-const EXPLANATIONS: u64 = 4;
 /// Views that are waiting for an executor. Its task has the memory that they need.
 const INSPECTIONS: u64 = 8;
 /// Each list copies all the claims that its user may read.
@@ -48,6 +47,8 @@ pub(crate) struct Quotas {
     pub(crate) views: FairPool,
     pub(crate) inspections: FairPool,
     pub(crate) explanations: FairPool,
+    /// The bytes that large explanations borrow.
+    pub(crate) explanation_memory: FairPool,
     /// Of recordings.
     pub(crate) lists: FairPool,
     /// The bytes of large requests and responses.
@@ -111,6 +112,7 @@ impl Quotas {
             views: FairPool::new("views", VIEWS),
             inspections: FairPool::new("views that replay", INSPECTIONS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
+            explanation_memory: FairPool::new("large explanations", BORROWED_BYTES_MAX),
             lists: FairPool::new("lists", LISTS),
             bodies: FairPool::new("transfers", memory.bodies),
             audit_entries: FairPool::new("requests that await the audit log", memory.audit_entries),
@@ -203,6 +205,12 @@ impl Drop for Permit {
 impl PartMemory for Permit {
     fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
         Some(Box::new(self.pool.try_take(&self.user, bytes).ok()?))
+    }
+}
+
+impl MemoryPool for Permit {
+    fn try_borrow(&self, bytes: u64) -> bool {
+        self.try_resize(bytes).is_ok()
     }
 }
 

@@ -128,6 +128,14 @@ impl<I: Inspection> Findings<I> {
 
     /// For a caller that knows that there is one more. It is safe to cancel.
     pub async fn expect_next(&mut self) -> Result<I::Finding, Failure> {
+        self.expect_next_if(|_| Ok(())).await
+    }
+
+    /// The same, but `admit` is told the finding's encoded size before it is gathered, and may refuse.
+    pub async fn expect_next_if(
+        &mut self,
+        admit: impl Fn(usize) -> Result<(), Failure>,
+    ) -> Result<I::Finding, Failure> {
         let malformed = || Failure::Crashed("a finding is missing or malformed".into());
         loop {
             if let Some((len, rest)) = self.text.split_first_chunk() {
@@ -135,6 +143,7 @@ impl<I: Inspection> Findings<I> {
                 if len > FINDING_BYTES_MAX {
                     return Err(malformed());
                 }
+                admit(len)?;
                 if let Some(finding) = rest.get(..len) {
                     let finding = postcard::from_bytes(finding).map_err(|_| malformed());
                     self.text.advance(LENGTH_BYTES + len);

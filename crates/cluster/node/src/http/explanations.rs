@@ -1,5 +1,7 @@
 //! The route that explains a flow.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use contrail_api::{ApiError, Explanation, ExplanationRequest};
@@ -30,7 +32,8 @@ async fn explain(
         .map_err(|refusal| ApiError::busy(refusal, 1))?;
     let recording = service.open(&token.user, parse("recording ID", &id)?).await?.id();
     service.find_workers(recording, request.policy).await?;
-    let explainer = Explainer::new(service.engine().for_user(&token.user));
+    let memory = Arc::new(service.quotas().explanation_memory.empty_permit(&token.user));
+    let explainer = Explainer::new(service.engine().for_user(&token.user)).borrowing_from(memory);
     let outcome = explainer.explain(recording, request, &|_| ()).await.map_err(ApiError::from);
     unless_deleted(&*service, recording, outcome).await.map(Json)
 }
