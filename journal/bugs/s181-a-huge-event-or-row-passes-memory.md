@@ -13,4 +13,4 @@ The same questions now peak at 26 and at about 100 MiB.
 **Cost.** An event of over a twelfth of `--memory` is not shown, and the command fails, perhaps after it has listed others. As text with `--all` the limit is a 64th.
 A node read any event whole to search an answer for the page. It now stops at one of over 16 MiB, and says that the list is cut short.
 
-**Not done.** `why` and `explain` still take each row of their own queries whole ([S195](s195-why-and-explain-hold-whole-rows.md)). So does a client of a cluster, where `--memory` does not apply.
+**Not done.** A client of a cluster takes each row whole, where `--memory` does not apply. `why` and `explain` were mended later ([S195](s195-why-and-explain-hold-whole-rows.md)).

@@ -3,8 +3,8 @@
 use anyhow::{Context, anyhow};
 use contrail_api::{DecisionLine, Decisions, Suspect};
 use contrail_machine::{InstructionCount, Span};
-use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector};
-use contrail_recording::Recording;
+use contrail_query::{Grain, Observed, Policy, Query, Range, Selector};
+use contrail_recording::{Recording, Side};
 use contrail_views::{DecisionReader, Request};
 
 use crate::{
@@ -57,17 +57,24 @@ impl Question<'_> {
         let span = observed.span().expect("a range is never empty");
         let query = Query { sources, observed, policy, grain: Grain::Event, ..Query::default() };
         let mut sites = Sandbox { recording, resources: &local.resources }.decisions(span).await?;
-        let mut add = |rows: &[Row]| {
-            for row in rows {
-                let moment = InstructionCount(row.sink);
-                let site = sites.find(|site| !site.as_ref().is_ok_and(|&(at, _)| at < moment));
-                let site = site.transpose()?.filter(|&(at, _)| at == moment);
-                let missing = || format!("the replay makes no decision at instruction {moment}");
-                reader.add(row, site.with_context(missing)?.1);
+        let mut end_row = |reader: &mut DecisionReader, moment| {
+            let Some(moment) = moment else { return anyhow::Ok(()) };
+            let site = sites.find(|site| !site.as_ref().is_ok_and(|&(at, _)| at < moment));
+            let site = site.transpose()?.filter(|&(at, _)| at == moment);
+            let missing = || format!("the replay makes no decision at instruction {moment}");
+            reader.end_row(moment, site.with_context(missing)?.1);
+            Ok(())
+        };
+        let mut open_row = None;
+        let take = |side, run: Range| {
+            match side {
+                Side::Outputs => end_row(reader, open_row.replace(InstructionCount(run.first)))?,
+                Side::Inputs => reader.add_runs(&[run]),
             }
             local::check_memory(reader.memory_bytes(), allowance.beside_the_engine)
         };
-        target.answer(&query, local, &mut add).await
+        target.answer_in_runs(&query, local, take).await?;
+        end_row(reader, open_row)
     }
 }
 

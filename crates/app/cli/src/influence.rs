@@ -3,7 +3,7 @@
 use anyhow::anyhow;
 use contrail_api::{Grouping, Order};
 use contrail_machine::Event;
-use contrail_query::{Observed, Policy, Query, Range, Row, Selector, Term};
+use contrail_query::{Observed, Policy, Query, Range, Selector, Term};
 use contrail_recording::{Recording, Side};
 use contrail_views::{Ends, Marked, Sifting};
 use serde_json::{Value, json};
@@ -15,7 +15,6 @@ use crate::{
     listing::{Filter, Style, check_room, noun},
     local::{self, Local},
     output,
-    run_scanner::RunScanner,
     spool::Spool,
     target::Target,
     values,
@@ -176,7 +175,7 @@ impl Options {
     async fn gather(&mut self, target: &Target, query: &Query) -> anyhow::Result<Ends> {
         let allowance = self.local.resources.set_aside();
         let (mut ends, mut spools) = (Ends::default(), [Spool::default(), Spool::default()]);
-        let mut take = |side, run| {
+        let take = |side, run| {
             ends.add_run(side, run);
             if ends.memory_bytes() > allowance.beside_the_engine {
                 let (sources, sinks) = std::mem::take(&mut ends).into_runs();
@@ -186,18 +185,7 @@ impl Options {
             }
             Ok(())
         };
-        if self.local.sequential {
-            let mut take_row = |row: &Row| {
-                take(Side::Outputs, Range::only(row.sink))?;
-                row.sources.iter().try_for_each(|&run| take(Side::Inputs, run))
-            };
-            let take_rows = &mut |rows: &[Row]| rows.iter().try_for_each(&mut take_row);
-            target.answer(query, &self.local, take_rows).await?;
-        } else {
-            let mut scanner = RunScanner::default();
-            let scan = &mut |text: &[u8]| scanner.feed(text, &mut take);
-            target.answer_as_text(query, &self.local, 0, scan).await?;
-        }
+        target.answer_in_runs(query, &self.local, take).await?;
         for (side, spool) in [Side::Inputs, Side::Outputs].into_iter().zip(spools) {
             for run in spool.read()? {
                 let [first, last] = run?;

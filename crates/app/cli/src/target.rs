@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use contrail_client::Client;
-use contrail_query::{Query, Row};
-use contrail_recording::{Ending, Recording, RecordingId};
+use contrail_query::{Query, Range, Row};
+use contrail_recording::{Ending, Recording, RecordingId, Side};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -13,6 +13,7 @@ use crate::{
     cluster::Cluster,
     local::{GraphStore, Local, Question},
     remote::{self, DeliverText},
+    run_scanner::RunScanner,
 };
 
 #[derive(Debug, clap::Args)]
@@ -72,20 +73,36 @@ impl Target {
     }
 
     /// Returns without an error only once the whole answer has been delivered.
-    pub(crate) async fn answer(
+    pub(crate) async fn answer_sequentially(
         &self,
         query: &Query,
         local: &Local,
         deliver: Deliver<'_>,
     ) -> anyhow::Result<()> {
-        if local.sequential {
-            return local.resources.run_sequential(&self.open().await?, query, deliver).await;
-        }
-        self.answer_as_text(query, local, usize::MAX, &mut |text| deliver(&remote::rows(text)?))
-            .await
+        local.resources.run_sequential(&self.open().await?, query, deliver).await
     }
 
-    /// The same for the engine's text. A row of over `row_bytes_max` may come in pieces.
+    /// Gives `take` each sink as a run of outputs, and then each run of its sources.
+    pub(crate) async fn answer_in_runs(
+        &self,
+        query: &Query,
+        local: &Local,
+        mut take: impl FnMut(Side, Range) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        if !local.sequential {
+            let mut scanner = RunScanner::default();
+            let scan = &mut |text: &[u8]| scanner.feed(text, &mut take);
+            return self.answer_as_text(query, local, 0, scan).await;
+        }
+        let mut take_row = |row: &Row| {
+            take(Side::Outputs, Range::only(row.sink))?;
+            row.sources.iter().try_for_each(|&run| take(Side::Inputs, run))
+        };
+        let take_rows = &mut |rows: &[Row]| rows.iter().try_for_each(&mut take_row);
+        self.answer_sequentially(query, local, take_rows).await
+    }
+
+    /// Delivers the engine's text. A row of over `row_bytes_max` may come in pieces.
     pub(crate) async fn answer_as_text(
         &self,
         query: &Query,

@@ -5,7 +5,7 @@
 //! more likely to matter than a search that passes hundreds. `journal/questions.md` has the trials.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use contrail_api::{Big, Code, DecisionLine, Decisions, Suspect};
 use contrail_machine::{Address, Event, InstructionCount, Span};
@@ -37,7 +37,18 @@ pub struct DecisionReader {
     /// At all the sites together.
     suspects_held: usize,
     inputs: RunSet,
+    row: OpenRow,
     text: TextState,
+}
+
+/// What the order needs of the decision whose runs are coming in, which may be millions.
+#[derive(Debug, Default)]
+struct OpenRow {
+    inputs: u64,
+    has_request: bool,
+    has_last_candidate: bool,
+    /// Enough to hold all of its suspects.
+    latest_runs: VecDeque<Range>,
 }
 
 /// For rows that come as text.
@@ -105,6 +116,7 @@ impl DecisionReader {
             sites: HashMap::new(),
             suspects_held: 0,
             inputs: RunSet::default(),
+            row: OpenRow::default(),
             text: TextState::default(),
         })
     }
@@ -124,25 +136,43 @@ impl DecisionReader {
 
     /// Rows must come in ascending order. `pc` is where the row's decision was made.
     pub fn add(&mut self, row: &Row, pc: Address) {
-        let moment = InstructionCount(row.sink);
+        self.add_runs(&row.sources);
+        self.end_row(InstructionCount(row.sink), pc);
+    }
+
+    /// For a row that comes in parts, each of which begins after the one before.
+    pub fn add_runs(&mut self, runs: &[Range]) {
+        self.inputs.add(runs);
+        let number = |event: Option<Event>| event.map(|event| event.number.0);
+        self.row.inputs += count(runs);
+        self.row.has_request |= holds(runs, number(self.request));
+        self.row.has_last_candidate |= holds(runs, number(self.candidates.and_then(Request::last)));
+        // Those two are no suspects like the others.
+        let (latest, wanted) = (&mut self.row.latest_runs, self.limit.saturating_add(2));
+        latest.extend(&runs[runs.len().saturating_sub(wanted)..]);
+        latest.drain(..latest.len().saturating_sub(wanted));
+    }
+
+    /// Takes the runs since the last row as those of the decision that `pc` made at `moment`.
+    pub fn end_row(&mut self, moment: InstructionCount, pc: Address) {
+        let row = std::mem::take(&mut self.row);
         let site =
             self.sites.entry(pc).or_insert_with(|| Site { first: moment, ..Site::default() });
         site.decisions += 1;
         self.suspects_held -= site.suspects.len();
-        self.inputs.add(&row.sources);
 
         let request = self.request.map(|request| request.number.0);
-        let with_request = holds(&row.sources, request);
-        let inputs = count(&row.sources) - u64::from(with_request);
+        let with_request = row.has_request;
+        let inputs = row.inputs - u64::from(with_request);
         let last = self.candidates.and_then(Request::last);
         let is_remote = last.is_some_and(|last| moment < last.instruction);
         let without_request = !with_request;
         let evidence = Evidence { is_remote, without_request, inputs, moment: Reverse(moment), pc };
-        let last = last.map(|last| last.number.0).filter(|&last| holds(&row.sources, Some(last)));
+        let last = last.map(|last| last.number.0).filter(|_| row.has_last_candidate);
         if inputs > u64::from(last.is_some()) {
             site.decisions_with_suspects[usize::from(is_remote)] += 1;
             let latest_first =
-                row.sources.iter().rev().flat_map(|run| (run.first..=run.last).rev());
+                row.latest_runs.iter().rev().flat_map(|run| (run.first..=run.last).rev());
             let others = latest_first.filter(|&input| ![request, last].contains(&Some(input)));
             site.suspect(others, evidence, self.limit);
         }
@@ -155,7 +185,8 @@ impl DecisionReader {
 
     /// About what it holds.
     pub fn memory_bytes(&self) -> u64 {
-        let sites = self.sites.len() * SITE_BYTES + self.suspects_held * SUSPECT_BYTES;
+        let suspects = self.suspects_held + self.limit.min(self.row.inputs as usize);
+        let sites = self.sites.len() * SITE_BYTES + suspects * SUSPECT_BYTES;
         (self.inputs.runs_held() * RUN_BYTES + sites) as u64
     }
 
@@ -375,6 +406,21 @@ mod tests {
             assert!(held <= crate::VIEW_BYTES_MAX, "{taken} sites take {held} bytes");
             assert!(held <= reader.memory_bytes());
         }
+    }
+
+    #[test]
+    fn a_row_that_comes_run_by_run_has_its_latest_inputs_as_suspects_and_is_not_kept() {
+        const LIMIT: usize = 3;
+        let recording = echo((0..100).map(|time| (time, "request".to_owned())));
+        let mut reader = DecisionReader::new(&recording, Span::new(0, 1), LIMIT).unwrap();
+        for input in (0..100).step_by(2) {
+            reader.add_runs(&[Range::only(input)]);
+            assert!(reader.row.latest_runs.len() <= LIMIT + 2);
+        }
+        reader.end_row(InstructionCount(0), Address(0));
+        let decisions = reader.finish(&recording, Vec::new(), false).unwrap();
+        let suspects = decisions.lines[0].suspects.iter().map(|one| one.input.number.0);
+        assert_eq!((decisions.inputs.0, Vec::from_iter(suspects)), (50, vec![98, 96, 94]));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use contrail_client::Client;
 use contrail_engine::Engine;
 use contrail_explain::{Activity, Error, Explainer};
 use contrail_machine::Position;
-use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
+use contrail_query::{Grain, Policy, Query, Range, Selector, Term};
 use contrail_recording::{Recording, Side};
 use contrail_views::Marked;
 use serde_json::Value;
@@ -17,7 +17,9 @@ use crate::{
     influence::first_selected,
     listing::Style,
     local::{self, Resources},
-    output, progress, remote, story,
+    output, progress, remote,
+    run_scanner::RunScanner,
+    story,
     target::Target,
     values,
     words::counted,
@@ -150,8 +152,8 @@ impl Venue {
                 Selector { terms: vec![term] }
             });
             let query = Query { sources, sinks, policy, grain: Grain::Byte, ..Query::default() };
-            let Some(row) = self.first_row(recording, &query).await? else { return Ok(None) };
-            for (end, position) in ends.iter_mut().zip([row.sources[0].first, row.sink]) {
+            let Some(pair) = self.first_pair(recording, &query).await? else { return Ok(None) };
+            for (end, position) in ends.iter_mut().zip(pair) {
                 end.offsets = vec![Range::only(position - end.event.position.0)];
             }
         }
@@ -160,11 +162,22 @@ impl Venue {
         Ok(Some(ExplanationRequest { input_position, output_position, policy }))
     }
 
-    async fn first_row(&self, recording: &Recording, query: &Query) -> anyhow::Result<Option<Row>> {
-        let mut first = None;
+    /// The first source of the first row, and that row's sink.
+    async fn first_pair(
+        &self,
+        recording: &Recording,
+        query: &Query,
+    ) -> anyhow::Result<Option<[u64; 2]>> {
+        let (mut scanner, mut source, mut sink) = (RunScanner::default(), None, None);
         let keep = &mut |text: &[u8]| {
-            first = first.take().or(remote::rows(text)?.into_iter().next());
-            Ok(())
+            if source.is_some() {
+                return Ok(());
+            }
+            scanner.feed(text, |side, run| {
+                let first = if side == Side::Inputs { &mut source } else { &mut sink };
+                first.get_or_insert(run.first);
+                Ok(())
+            })
         };
         match self {
             Venue::Here(engine) => {
@@ -172,7 +185,7 @@ impl Venue {
                     recording,
                     query,
                     source: Default::default(),
-                    row_bytes_max: usize::MAX,
+                    row_bytes_max: 0,
                 };
                 local::answer_on(engine, question, keep).await?;
             }
@@ -180,7 +193,7 @@ impl Venue {
                 remote::answer(client, recording.id(), query, false, keep).await?
             }
         }
-        Ok(first)
+        Ok(source.zip(sink).map(Into::into))
     }
 
     async fn explain(

@@ -42,7 +42,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         if form.with_events { Some(Events::new(target.open().await?, &query)) } else { None };
     let mut printer = form.printer(events)?;
     let outcome = match local.sequential {
-        true => target.answer(&query, &local, &mut |rows| printer.print(rows)).await,
+        true => target.answer_sequentially(&query, &local, &mut |rows| printer.print(rows)).await,
         false => {
             let row_bytes_max = printer.row_bytes_max();
             target

@@ -248,7 +248,5 @@ fn memory_bounds_an_explanation_whose_rows_have_millions_of_runs() {
     let folder = sum_of_every_other_byte(5 << 20);
     let question = "explain rec --input 0 --output 0 --policy data --jobs 1 --memory 128MiB";
     let (peak, _) = peak_of(&folder, question);
-    contrail_testkit::open_bug("S195", "the command took", || {
-        assert!(peak <= 128, "the command took {peak} MiB");
-    });
+    assert!(peak <= 128, "the command took {peak} MiB");
 }
