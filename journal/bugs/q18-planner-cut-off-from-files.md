@@ -22,14 +22,19 @@ Counting each query's replays over time showed where the rest went.
 | A planner that had the core but not the room made tiny epochs. Or it saw the room empty between two of another's replays, and made the same summary again and again, each time to lose it. | It waits for whoever is ahead on the disk, of whatever class. If it may not wait, its epochs fit what will be left. | the same |
 | Each replay of the run ended at new cuts, which erased finished stages and left epochs of one or two instructions. | A replay ends at an old cut if one is near. | 31001303: 746 s, 275 s |
 | The room was divided among all of a node's cores, though a query could use fewer. | It is divided among those. | 9500123: 860 s, 523 s |
+| After ten minutes every job stepped out of line, and all crawled in their small parts. | It does so only once in 10 s. | 131004991: 1,287 s, 1,065 s |
 
-The times are with all five fixes. The tier by which a job has the disk now comes from its planner, so that all workers agree on who waits for whom.
+The first five rows' times are with those five fixes, and the last row's first time too. The tier by which a job has the disk now comes from its planner, so that all workers agree on who waits for whom.
 A planner also claims all that it has yet to seal at every worker, since a replay that was moved could evict a later query's summaries.
 
-**Tests.** In `room.rs`: `nor_on_a_lone_core_with_next_to_no_room`, `nor_if_the_first_in_line_for_the_core_is_not_the_first_for_the_disk`, `queries_that_are_a_few_epochs_apart_share_their_replays`
-and `the_evicted_pieces_of_a_fixed_epoch_are_replayed_together`.
+**Tests.** In `room.rs`: `nor_on_a_lone_core_with_next_to_no_room`, `nor_if_the_first_in_line_for_the_core_is_not_the_first_for_the_disk`, `queries_that_are_a_few_epochs_apart_share_their_replays`,
+`the_evicted_pieces_of_a_fixed_epoch_are_replayed_together` and `queries_that_have_waited_long_for_room_do_not_all_crawl`.
 
 **Cost.** Only where summaries do not fit. A query may wait for one of its own class that came up to a minute later, and cores idle for longer while a planner stands in line. Orders and reports have new fields.
+
+**Still open.** A few seeds in 10,000, such as 131003382, 131004991 and 130002452, take 900 to 1,100 s. Their checkpoints are so far apart that each epoch begins with seconds of plain replay, and one roomful is all that can be under way.
+So a pass moves by one roomful in that time, however many cores are idle. A replay that comes up to its span and waits there for room would mend that. It needs a new state in workers and executors, and was not tried.
+`room.rs` `nor_if_checkpoints_are_far_apart_too` is expected to fail.
 
 **Attempts that failed.** Longer epochs on fewer cores ended one of three such seeds. Letting a place on the disk count only against later jobs ended 94000332, but 31001303 and 9500123 then missed the deadline.
 One seed says little of a change, since its faults are drawn as the run goes.

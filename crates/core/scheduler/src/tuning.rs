@@ -138,7 +138,7 @@ pub(crate) const GUARANTEED_ROOM_DIVISOR: u64 = 4;
 pub(crate) const LEVELS_SUNK_ON_DISK_MIN: u32 = 3;
 /// A job waits for the room of a better one, unless that came this many jobs later.
 pub(crate) const LATER_JOBS_AWAITED: u64 = 16;
-/// It waits until it is this old. Then it makes do with what is left.
+/// It waits until it is this old. Then it makes do with what is left whenever it is starved.
 pub(crate) const ROOM_AWAITED: u64 = 6000;
 /// A job whose summaries do not fit lets those catch up that came within this long of it.
 pub(crate) const COME_TOGETHER_WITHIN: u64 = 600;

@@ -8,6 +8,7 @@ use contrail_simulation::{
     Cluster, Question, Shape, Strategy, Subject, Tally, beside_link, cramped, cramped_storm,
     run_seeds,
 };
+use contrail_testkit::open_bug;
 
 const DEADLINE: Duration = Duration::from_secs(900);
 /// With many nodes, waiting at each for a replay would cost many times what is allowed here.
@@ -81,6 +82,12 @@ fn nor_if_the_first_in_line_for_the_core_is_not_the_first_for_the_disk() {
     cramped_storm(94_000_332);
 }
 
+/// Each epoch of 40 instructions needs seconds of plain replay from one of three checkpoints.
+#[test]
+fn nor_if_checkpoints_are_far_apart_too() {
+    open_bug("Q18", "has not ended within 900s", || _ = cramped_storm(131_003_382));
+}
+
 /// One core, on which a replay takes 0.8 s however short it is, and room for a fiftieth of the run.
 fn lone_core(seed: u64, fixed_epochs: Option<u64>) -> (Cluster, NodeId, Question) {
     let mut cluster = Cluster::new(seed);
@@ -132,4 +139,23 @@ fn a_stream_of_later_queries_does_not_keep_all_the_room() {
         earlier.into_iter().for_each(|query| cluster.cancel(query));
     }
     assert!(cluster.wait(first).is_some());
+}
+
+#[test]
+fn queries_that_have_waited_long_for_room_do_not_all_crawl() {
+    let [in_turn, at_once] = [DEADLINE, Duration::ZERO].map(|pause| {
+        let mut cluster = Cluster::new(0);
+        cluster.pace.restore = Duration::from_secs(10);
+        let node = cluster.start([Limits::new(4, 800, 0)])[0];
+        let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 40);
+        cluster.set_summary_room(subject.instructions() / 25);
+        let question = subject.whole_question(Policy::Data, Strategy::PruneThenForward);
+        for _ in 0..3 {
+            let twin = question.about_twin(&mut cluster.random);
+            let query = cluster.submit(node, &twin);
+            cluster.run_until(pause, |cluster| cluster.ending(query).is_some());
+        }
+        cluster.finish(10 * DEADLINE).count("epochs sealed")
+    });
+    assert!(at_once < in_turn * 3 / 2, "they take {at_once} replays, and {in_turn} in turn");
 }

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use contrail_machine::{InstructionCount, Span};
 
-use super::{JobPhase, Planner};
+use super::{JobEntry, JobPhase, Planner};
 use crate::{
     Blob, Class, Event, JobId, NodeId, Stored,
     message::Capacity,
     peer::Context,
-    tuning::{LEVELS_SUNK_ON_DISK_MIN, ROOM_AWAITED, SUMMARY_SIZE_MARGIN},
+    tuning::{LEVELS_SUNK_ON_DISK_MIN, ROOM_AWAITED, STARVED_AFTER, SUMMARY_SIZE_MARGIN},
 };
 
 /// For each wanted summary, by its start.
@@ -53,10 +53,13 @@ impl Planner {
         });
     }
 
-    /// Whether the job waits there for the room of other planners.
+    /// Whether the job waits there for the room of other planners. An old one steps out of line, but only
+    /// when it is starved. If all did so for good, each would crawl in its small part.
     pub(super) fn is_in_line(&self, worker: NodeId, job: JobId, context: &Context) -> bool {
-        self.workers.views[&worker].capacity.room.is_in_line
-            && context.now.since(self.jobs[&job].added_at) < ROOM_AWAITED
+        let JobEntry { added_at, supplied_at, .. } = self.jobs[&job];
+        let is_patient = context.now.since(added_at) < ROOM_AWAITED
+            || context.now.since(supplied_at) < STARVED_AFTER;
+        self.workers.views[&worker].capacity.room.is_in_line && is_patient
     }
 
     /// The room in which a replay may begin, and its share of that.
