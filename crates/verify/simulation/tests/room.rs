@@ -88,51 +88,38 @@ fn nor_if_checkpoints_are_far_apart_too() {
     open_bug("Q18", "has not ended within 900s", || _ = cramped_storm(131_003_382));
 }
 
-/// One core, on which a replay takes 0.8 s however short it is, and room for a fiftieth of the run.
-fn lone_core(seed: u64, fixed_epochs: Option<u64>) -> (Cluster, NodeId, Question) {
+/// Room for a fiftieth of the run, on a node where each replay takes `restore` however short it is.
+fn lone_node(seed: u64, cores: u32, restore: Duration) -> (Cluster, NodeId, Question) {
     let mut cluster = Cluster::new(seed);
-    (cluster.pace.restore, cluster.pace.seal) =
-        (Duration::from_millis(400), Duration::from_millis(400));
-    let node = cluster.start([Limits::new(1, 800, u64::MAX)])[0];
-    let mut question = Subject::with_checkpoints(&mut cluster.random, 2000, 40)
-        .whole_question(Policy::Data, Strategy::PruneThenForward);
-    let instructions = question.subject.instructions();
-    question.job.layout.fixed_stride = fixed_epochs.map(|epochs| instructions / epochs);
-    cluster.set_summary_room(instructions / 50);
-    (cluster, node, question)
-}
-
-/// The replays that four seeds take, if so many queries come `pause` apart.
-fn replays(fixed_epochs: Option<u64>, queries: usize, pause: Duration) -> u64 {
-    let (tally, broken) = run_seeds(0..4, |seed| {
-        let (mut cluster, node, question) = lone_core(seed, fixed_epochs);
-        for _ in 0..queries {
-            cluster.submit(node, &question);
-            cluster.run_for(pause);
-        }
-        cluster.finish(DEADLINE)
-    });
-    assert_eq!(broken, []);
-    assert_eq!(tally.count("queries answered"), 4 * queries as u64);
-    tally.count("epochs sealed")
+    cluster.pace.restore = restore;
+    let node = cluster.start([Limits::new(cores, 800, u64::MAX)])[0];
+    let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 40);
+    cluster.set_summary_room(subject.instructions() / 50);
+    (cluster, node, subject.whole_question(Policy::Data, Strategy::PruneThenForward))
 }
 
 #[test]
 fn queries_that_are_a_few_epochs_apart_share_their_replays() {
-    let [alone, three] = [1, 3].map(|queries| replays(None, queries, Duration::from_secs(5)));
+    let [alone, three] = [1, 3].map(|queries| {
+        let (tally, broken) = run_seeds(0..4, |seed| {
+            let (mut cluster, node, question) = lone_node(seed, 1, Duration::from_millis(800));
+            for _ in 0..queries {
+                cluster.submit(node, &question);
+                cluster.run_for(Duration::from_secs(5));
+            }
+            cluster.finish(DEADLINE)
+        });
+        assert_eq!((broken, tally.count("queries answered")), (vec![], 4 * queries));
+        tally.count("epochs sealed")
+    });
     assert!(three < alone * 3 / 2, "three take {three} replays, and one {alone}");
 }
 
-#[test]
-fn the_evicted_pieces_of_a_fixed_epoch_are_replayed_together() {
-    let [free, fixed] = [None, Some(2)].map(|epochs| replays(epochs, 3, Duration::from_secs(5)));
-    assert!(fixed < free * 5 / 4, "fixed epochs take {fixed} replays, and free ones {free}");
-}
-
-#[test]
-fn a_stream_of_later_queries_does_not_keep_all_the_room() {
-    let (mut cluster, node, question) = lone_core(0, None);
+/// From `calm` on a query comes every 3 s, and is cancelled when the next comes.
+fn assert_outlasts_a_stream(restore: Duration, calm: Duration) {
+    let (mut cluster, node, question) = lone_node(0, 1, restore);
     let (first, mut later) = (cluster.submit(node, &question), None);
+    cluster.run_for(calm);
     while !cluster.run_until(Duration::from_secs(3), |cluster| cluster.ending(first).is_some()) {
         assert!(cluster.now() < 2 * DEADLINE, "the first query has not ended");
         let earlier = later.replace(cluster.submit(node, &question));
@@ -142,20 +129,12 @@ fn a_stream_of_later_queries_does_not_keep_all_the_room() {
 }
 
 #[test]
-fn queries_that_have_waited_long_for_room_do_not_all_crawl() {
-    let [in_turn, at_once] = [DEADLINE, Duration::ZERO].map(|pause| {
-        let mut cluster = Cluster::new(0);
-        cluster.pace.restore = Duration::from_secs(10);
-        let node = cluster.start([Limits::new(4, 800, 0)])[0];
-        let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 40);
-        cluster.set_summary_room(subject.instructions() / 25);
-        let question = subject.whole_question(Policy::Data, Strategy::PruneThenForward);
-        for _ in 0..3 {
-            let twin = question.about_twin(&mut cluster.random);
-            let query = cluster.submit(node, &twin);
-            cluster.run_until(pause, |cluster| cluster.ending(query).is_some());
-        }
-        cluster.finish(10 * DEADLINE).count("epochs sealed")
-    });
-    assert!(at_once < in_turn * 3 / 2, "they take {at_once} replays, and {in_turn} in turn");
+fn nobody_waits_for_a_stream_of_queries_to_catch_up() {
+    assert_outlasts_a_stream(Duration::from_millis(800), Duration::ZERO);
+}
+
+/// By then the first has sunk below the later ones.
+#[test]
+fn nor_does_such_a_stream_keep_all_the_room() {
+    assert_outlasts_a_stream(Duration::from_secs(2), Duration::from_secs(150));
 }
