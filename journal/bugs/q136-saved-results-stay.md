@@ -8,4 +8,4 @@
 
 **Test.** `cluster_queries/links.rs` `a_link_that_saves_its_results_makes_a_true_graph_and_leaves_none_of_them`. The case of the full store has none.
 
-**Cost.** Two listings of the graph's folder for each link. If the coordinator dies just then, the objects wait for the next graph or for eviction. Like graphs, they count toward the store's fullness and against no user.
+**Cost.** Two listings of the graph's folder for each link. If the coordinator dies just then, or the link is cancelled while it has none, the objects wait for the next graph or for eviction. Like graphs, they count toward the store's fullness and against no user.
