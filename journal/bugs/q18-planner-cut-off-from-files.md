@@ -25,14 +25,14 @@ Counting each query's replays over time showed where the rest went.
 | After ten minutes every job stepped out of line, and all crawled in their small parts. | It does so only once in 10 s. | 131004991: 1,287 s, 1,065 s |
 
 The first five rows' times are with those five fixes, and the last row's first time too. The tier by which a job has the disk now comes from its planner, so that all workers agree on who waits for whom.
-A planner also claims all that it has yet to seal at every worker, since a replay that was moved could evict a later query's summaries.
+A planner also claims all that it has yet to seal at every worker, since a replay that was moved could evict a later query's summaries. It claims nothing at a worker that it has lost, which had kept a query waiting in 141001545.
 
 **Tests.** In `room.rs`: `nor_on_a_lone_core_with_next_to_no_room`, `nor_if_the_first_in_line_for_the_core_is_not_the_first_for_the_disk` and `queries_that_are_a_few_epochs_apart_share_their_replays`.
 The last row has no test of its own: scripted cases did not tell it apart, and its seeds still fail.
 
 **Cost.** Only where summaries do not fit. A query may wait for one of its own class that came up to a minute later, and cores idle for longer while a planner stands in line. Orders and reports have new fields.
 
-**Still open.** Some seeds, such as 131003382, 131004991, 141000030 and 141000212, take 900 to 1,200 s. The last two missed the deadline before as well. Their checkpoints are so far apart that each epoch begins with seconds of plain replay, and one roomful is all that can be under way.
+**Still open.** About one seed in 1,500, such as 131003382, 131004991, 141000030 and 141000212, takes 900 to 1,200 s. The last two missed the deadline before as well. Their checkpoints are so far apart that each epoch begins with seconds of plain replay, and one roomful is all that can be under way.
 So a pass moves by one roomful in that time, however many cores are idle. A replay that comes up to its span and waits there for room would mend that. It needs a new state in workers and executors, and was not tried.
 `room.rs` `nor_if_checkpoints_are_far_apart_too` is expected to fail.
 

@@ -111,7 +111,7 @@ pub(crate) struct Orders {
     pub(crate) deletions: Vec<BlobId>,
     /// The version of the worker's list of summaries that the planner has.
     pub(crate) inventory_seen: u64,
-    /// What the planner has yet to seal, on all workers. `None` if later planners should not wait for its room.
+    /// What the planner has yet to seal, on all workers. `None` if nobody should leave room for it there.
     pub(crate) coming_bytes: Option<u64>,
 }
 

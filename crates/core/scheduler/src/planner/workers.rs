@@ -302,7 +302,7 @@ impl Workers {
                 tasks: is_told_of_tasks.then(|| tasks.collect()),
                 deletions: view.deletions.keys().copied().collect(),
                 inventory_seen: view.inventory_version,
-                coming_bytes: self.coming_bytes,
+                coming_bytes: self.coming_bytes.filter(|_| view.state != State::Lost),
             };
             let sequence = context.send(worker, Body::Orders(orders));
             view.deletions.values_mut().for_each(|sent| _ = sent.get_or_insert(sequence));
