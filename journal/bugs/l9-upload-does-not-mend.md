@@ -26,7 +26,7 @@ The recorder has no copy to mend from, so the length is stored and entered first
 **Tests.** `mending.rs` `a_length_that_is_acknowledged_after_damage_to_an_earlier_chunk_reads_back`, `no_length_is_acknowledged_until_a_chunk_that_was_sound_before_is_mended` and `a_run_reads_no_old_chunk_again_and_a_long_check_takes_many_steps`;
 `always_on.rs` `a_recorder_is_told_of_a_damaged_chunk_and_loses_nothing_that_follows`. `a_run_grows_past_a_damaged_chunk_which_is_never_served_and_can_be_mended_later` asked for the acknowledgement itself, and now asks that the length is kept.
 
-**Cost.** Each chunk is read back once, or twice if it was written in the second of a check. Each length takes four more small requests, and one for each thousand chunks: 25 at the end of a run of 100 GB. It has not been timed.
+**Cost.** Each chunk is read back once, or twice if it was written in the second of a check. Each length takes four more small requests, and one for each thousand chunks: 25 at the end of a run of 100 GB. On an overloaded machine, 30 lengths in a row took 27 s where they took 23.
 A run that an older node began is read back whole, once. A recorder of 0.1.0 repeats the refused length, and so saves no later one until the chunk is mended.
 
 **Limit.** Bytes that rot with no write, after they were read back, are left to the store's own checksums. Only reading the whole run for every length would show them.
