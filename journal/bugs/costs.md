@@ -88,6 +88,21 @@ No answer was wrong, and every accepted query ended.
   Loops of 40 s gave 0.98 and 1.32 at `0bf8981`, and 0.97 and 0.74 with nearly today's windows. So there may be a loss, but not of that size. What 40 refusals a second cost the nodes was not measured.
 - The fall for `mix` is not all admission's. At half the full load a wide query waited 0.38 s at `0bf8981`, and 1.0 s already at `9fa229ee`, whose windows refused none. The next part says why.
 
+### With later verdicts
+
+These are the same clients after [O127](o127-refusals-at-half-load.md)'s fix, in two runs of three rounds. The first had a draft that waited 6 s, and let three reads wait where four do now. Both admitted six reads of many parts, and not eight.
+Three clusters ran at once, two of which shared six cores for etcd, the store and the clients. `0bf8981` was not run again. No answer was wrong, and at half the full load nothing was refused.
+
+| case | full load a second, `0bf8981` | now | at three times that, before | first run | second run | in a burst, before | first run | second run |
+|---|---|---|---|---|---|---|---|---|
+| `dear` | 0.8 | 0.7 to 0.8 | 1.85 | 0.99 | **1.4** | 1.4 | 1.08 | 1.17 |
+| `reads` | 1.1 | **0.3 to 0.4** | 2.1 | **2.0** | **1.3** | 1.5 | **1.3** | **1.25** |
+| `mix`, wide ones | 17 in all | **7.7 to 9.0** | 1.6 | **1.3** | **1.35** | 2.5 | **2.2** | **2.0** |
+| `mix`, tiny ones | | | 4.6 | within 0.1 s | within 0.1 s | 18 | **16** | **16** |
+
+`tiny` (121 to 138 a second), `batch`, `hog` and `flood` held in the second run. `cold` was not run. At three times its full load `reads` got 0.7 to 0.8 answers a second,
+so the closed loop that finds the full load understates it. What its refusals cost the nodes was not measured.
+
 ### Why a wide linked query takes longer
 
 The query is `mix`'s wide one, under `index`. These are debug builds on a busy machine, so only the CPU and the counts say much.

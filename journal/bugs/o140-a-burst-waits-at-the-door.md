@@ -10,3 +10,5 @@ A wide read also keeps its place there while it waits for the workers' verdict.
 
 **Tried.** The burst that a door takes went from 64 to 52, which helps only where it overflows. A limit on the wait was not built, since a slow machine would then refuse the promised fifty.
 A door whose queue grows would have to ask a few other nodes for theirs.
+That was not built: it would refuse bursts of small queries that now end within two seconds.
+The doors of the test share nothing, so such a fix must also connect them there.

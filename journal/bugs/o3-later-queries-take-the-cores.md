@@ -22,6 +22,8 @@ A smaller window while the query gives way gained it under a tenth, and refused 
 One user's unbroken stream of `batch` queries is spared query by query. Beside eight users' floods of narrow ones, it had 55 to 80% of the cores on the simulated clock.
 
 **Still open.** The queries that are admitted before any overload shows weigh too much beside a short one: 10 s become 13 to 14, where they became 21. And a stream that is too thin to be refused still takes up to half of the cores.
-`later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth` is expected to fail. It also wants five narrow queries answered meanwhile, as its neighbour does. Those and the wide one are 75 to 76 core-seconds, and the six cores have 74.8 in the time allowed.
+`later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth` is expected to fail. It once wanted five narrow answers too, which with the wide one are 75 core-seconds of the 74.8 that there are.
+Now it wants one, cores that are 80% busy, and that each other narrow query is answered or `busy`. In its run six are answered meanwhile: three that came at once, one before the loan was used up, and two once part of it was repaid.
 On real processes, in one round, a query of 5.4 s took 10.4 s beside three times the full load, and 15 s beside the full load.
-Whoever mends the rest must replace both tests.
+Whoever mends the rest must replace `later_narrow_queries_leave_an_accepted_query_half_of_the_cores`, which wants five narrow answers of the very same run.
+Refusing the last three would not help on real processes, where the first three narrow ones alone add over a third. Only a floor of five sixths would, and that makes a stream of narrow queries six times slower.

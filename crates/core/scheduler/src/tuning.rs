@@ -151,6 +151,8 @@ pub(crate) type WindowSize = [usize; 3];
 pub(crate) const RECORDINGS_WINDOW: WindowSize = [2, 3, 6];
 /// For each core, the expensive reads of one part. Under overload none waits for another.
 pub(crate) const ONE_PART_READS_WINDOW: WindowSize = [1, 1, 3];
+/// The expensive reads of many parts. At half the full load, the longest queues that chance makes must fit.
+pub(crate) const MANY_PART_READS_WINDOW: WindowSize = [2, 3, 8];
 /// Each job's end shrinks the count of recent refusals by this factor. Above that count, about as many
 /// jobs are refused as end, which is overload and not bad luck.
 pub(crate) const REFUSALS_DECAY: f64 = 0.7;
@@ -172,8 +174,16 @@ pub(crate) const LIKELY_EXPENSIVE_FROM: f64 = 0.6;
 pub(crate) const WIDE_READ_LASTS_MIN: Duration = Duration::from_millis(250);
 /// In the count of reads that have lately been cheap, each tick weighs this much less than the next.
 pub(crate) const CHEAP_READS_DECAY: f64 = 0.9;
-/// A read is admitted after this long, if those before it have still not shown what they cost.
-pub(crate) const VERDICT_WAITS_MAX: u64 = 30;
+/// A read that waits for its verdict is outrun, and refused, once this many wait behind it.
+pub(crate) const MANY_PART_READS_WAITING: f64 = 4.0;
+/// The same for each core, for reads of one part. A node sees few of those, and must tell an overload from fewer.
+pub(crate) const ONE_PART_READS_WAITING: f64 = 1.5;
+/// It takes a whole queue to outrun a read, so that says more of the load than another refusal does.
+pub(crate) const REFUSALS_PER_OUTRUN_READ: f64 = 2.0;
+/// A read is admitted after this long, though those before it have neither ended nor proved cheap.
+pub(crate) const VERDICT_WAITS_MAX: u64 = 80;
+/// Or after this long, if it is likely to be cheap and they leave room in its window.
+pub(crate) const DOUBT_LASTS_MAX: u64 = 30;
 /// A read of few parts counts as at least this much of a job, since each of its workers keeps track of it.
 pub(crate) const JOB_WIDTH_MIN: f64 = 0.5;
 /// An unused window returns to its first size after this long.

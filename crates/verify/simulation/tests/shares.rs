@@ -511,7 +511,7 @@ fn nor_does_it_in_a_first_burst() {
     assert!(burst <= full.mul_f64(1.2), "{full:?} became {burst:?}");
 }
 
-/// A window grows while nobody is refused, and shrinks only once it is full.
+/// An overload takes a few seconds to show, and reads of one part and of many do not wait for each other.
 #[test]
 fn nor_does_it_in_the_first_seconds_of_an_overload_after_a_calm() {
     open_bug("O2", "became", || {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use contrail_query::Policy;
 use contrail_scheduler::{Class, Event, NodeId, QueryId, UserId};
 use contrail_simulation::{Cluster, Question, Strategy, Tally};
-use contrail_testkit::open_bug;
 use rand::seq::IndexedRandom;
 
 use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
@@ -68,9 +67,7 @@ fn at_half_the_full_load_at_most_one_expensive_linked_query_in_a_hundred_is_refu
     let narrow = check(6, |seed| offer(seed, (3, 2), Strategy::Backward, (200, 600)));
     let wide = check(6, |seed| offer(seed, (3, 2), Strategy::PruneThenForward, (50, 600)));
     let answered = [narrow, wide].map(|tally| tally.count("queries answered"));
-    open_bug("O127", "are answered", || {
-        assert!(answered[0] >= 1188 && answered[1] >= 297, "{answered:?} are answered");
-    });
+    assert!(answered[0] >= 1188 && answered[1] >= 297, "{answered:?} are answered");
 }
 
 #[test]

@@ -47,7 +47,7 @@ pub(crate) struct LocalQueries {
     /// The newest first.
     entries: Mutex<BTreeMap<QueryId, Arc<Entry>>>,
     /// Held from looking for an idempotency key until its query is listed.
-    admission: tokio::sync::Mutex<()>,
+    listing: tokio::sync::Mutex<()>,
     store: Arc<dyn ObjectStore>,
     _folder: TempDir,
 }
@@ -81,8 +81,8 @@ impl LocalQueries {
             .prefix("contrail-answers-")
             .tempdir_in(contrail_engine::temporary_folder())?;
         let store = Arc::new(LocalFileSystem::new_with_prefix(&_folder)?);
-        let (entries, admission) = Default::default();
-        Ok(LocalQueries { engine, name, answer_bytes_max, entries, admission, store, _folder })
+        let (entries, listing) = Default::default();
+        Ok(LocalQueries { engine, name, answer_bytes_max, entries, listing, store, _folder })
     }
 
     pub(crate) async fn submit(
@@ -114,15 +114,18 @@ impl LocalQueries {
 
     async fn start(self: &Arc<Self>, mut record: Record) -> Result<QueryStatus, ApiError> {
         (record.coordinator, record.attempts) = (self.name.into(), 1);
-        let _admission = self.admission.lock().await;
-        let records = self.records();
-        if let Some((earlier, _)) = holder_of(&record.idempotency_key, &records) {
-            return repeated(*earlier, self.entry(*earlier)?.join(), &record);
+        if let Some(reply) = self.reply_to_repeat(&record) {
+            return reply;
         }
-        self.forget_old(&records).await?;
-
+        // A verdict can take seconds, for which other queries must not wait.
         let id = new_id();
-        let run = match record.admit(&self.engine, id).await {
+        let admission = record.admit(&self.engine, id).await;
+        let _listing = self.listing.lock().await;
+        if let Some(reply) = self.reply_to_repeat(&record) {
+            return reply;
+        }
+        self.forget_old(&self.records()).await?;
+        let run = match admission {
             Err(Failure::Busy) => return Err(busy("this machine is busy")),
             other => other.map_err(explain)?,
         };
@@ -135,6 +138,12 @@ impl LocalQueries {
         self.entries.lock().unwrap().insert(id, entry.clone());
         tokio::spawn(entry.answer(self.clone(), id, run, writer));
         Ok(record.status(id))
+    }
+
+    fn reply_to_repeat(&self, record: &Record) -> Option<Result<QueryStatus, ApiError>> {
+        let records = self.records();
+        let (earlier, _) = holder_of(&record.idempotency_key, &records)?;
+        Some(repeated(*earlier, self.entry(*earlier).ok()?.join(), record))
     }
 
     /// They all fit on the first page.

@@ -10,8 +10,9 @@
 //!
 //! There is a window for each thing that makes a later job wait: jobs, recordings to replay, and expensive reads
 //! of a graph. What a read costs shows only as it runs, so a new one counts by the latest that were like it.
-//! That is only a guess. So while the window might be full, the verdict on a read waits until those before it
-//! have shown what they cost.
+//! That is only a guess, and the first seconds of an overload look just like bad luck. So a read that would have no cores
+//! waits for its verdict until those before it have ended or proved cheap. By then it shows how many more have come.
+//! If those are many, the read that has waited for longest is refused, so the wait shrinks as the load grows.
 //!
 //! A job of a better class does slow earlier ones. So under overload, none that needs a replay is admitted while an
 //! accepted query has given way for more than a small part of its time.
@@ -27,9 +28,10 @@ use crate::{
     Class, Job, JobId, Method, UserId,
     peer::Context,
     tuning::{
-        JOB_WIDTH_MIN, LIKELY_EXPENSIVE_FROM, ONE_PART_READS_WINDOW, OVERBOOKING_FACTOR,
+        DOUBT_LASTS_MAX, JOB_WIDTH_MIN, LIKELY_EXPENSIVE_FROM, MANY_PART_READS_WAITING,
+        MANY_PART_READS_WINDOW, ONE_PART_READS_WAITING, ONE_PART_READS_WINDOW, OVERBOOKING_FACTOR,
         READ_COST_WEIGHT, RECORDINGS_WINDOW, REFUSALS_DECAY, REFUSALS_IN_OVERLOAD,
-        VERDICT_WAITS_MAX, WINDOW_RESETS_AFTER, WindowSize, jobs_window,
+        REFUSALS_PER_OUTRUN_READ, VERDICT_WAITS_MAX, WINDOW_RESETS_AFTER, WindowSize, jobs_window,
     },
     units::Tick,
 };
@@ -39,6 +41,7 @@ use crate::{
 pub(super) struct Gate {
     /// In the order of [`taken`].
     windows: [Window; WINDOWS],
+    cores: u32,
     costs: Costs,
     greed: Greed,
     pub(super) refused_at: Option<Tick>,
@@ -108,23 +111,25 @@ impl Worker {
 
     /// Goes through the reads that await their verdict, the oldest first.
     pub(super) fn judge_reads(&mut self, context: &Context) {
-        let open = self.reads_awaiting_verdict();
-        let mut places = BTreeMap::new();
-        for (session, id) in open {
-            let class = self.sessions[&session].jobs[&id].gate();
-            let admitted = || self.places_in(class, |claim| claim.is_admitted, context);
-            let places = places.entry(class).or_insert_with(admitted);
+        for (class, open) in self.reads_awaiting_verdict() {
+            let mut places = self.places_in(class, |claim| claim.is_admitted, context);
             let gate = &mut self.gates[class as usize];
-            let session = self.sessions.get_mut(&session).expect("it is listed");
-            let claim = session.jobs.get_mut(&id).expect("it is listed");
-            let new = gate.place_of(id, claim, context);
-            let verdict = gate.judge_read(places, new, claim.since, context.now);
-            if let Some(is_admitted) = verdict {
-                (claim.is_admitted, claim.awaits_verdict) = (is_admitted, false);
-                (claim.since, session.must_report) = (context.now, true);
+            let place_of = |(session, id): &(SessionId, JobId)| {
+                gate.place_of(*id, &self.sessions[session].jobs[id], context)
+            };
+            let waiting = Vec::from_iter(open.iter().map(place_of));
+            for (index, (session, id)) in open.into_iter().enumerate() {
+                let session = self.sessions.get_mut(&session).expect("it is listed");
+                let claim = session.jobs.get_mut(&id).expect("it is listed");
+                let (new, later) = (waiting[index], &waiting[index + 1..]);
+                let verdict = gate.judge_read([&places, later], new, claim.since, context.now);
+                if let Some(is_admitted) = verdict {
+                    (claim.is_admitted, claim.awaits_verdict) = (is_admitted, false);
+                    (claim.since, session.must_report) = (context.now, true);
+                }
+                let awaits_verdict = claim.awaits_verdict;
+                places.extend(claim.has_place().then_some(Place { awaits_verdict, ..new }));
             }
-            let awaits_verdict = claim.awaits_verdict;
-            places.extend(claim.has_place().then_some(Place { awaits_verdict, ..new }));
         }
     }
 
@@ -146,14 +151,19 @@ impl Worker {
         claims.any(|(&id, claim)| claim.tier > new.tier && self.floor.owes(id, claim.tier.1))
     }
 
-    fn reads_awaiting_verdict(&self) -> Vec<(SessionId, JobId)> {
+    /// For each gate, the oldest first.
+    fn reads_awaiting_verdict(&self) -> BTreeMap<Class, Vec<(SessionId, JobId)>> {
         let mut open = Vec::new();
         for (&session, one) in &self.sessions {
             let own = one.jobs.iter().filter(|(_, claim)| claim.awaits_verdict);
-            open.extend(own.map(|(&id, claim)| (claim.arrival, session, id)));
+            open.extend(own.map(|(&id, claim)| (claim.arrival, claim.gate(), session, id)));
         }
         open.sort();
-        open.into_iter().map(|(_, session, id)| (session, id)).collect()
+        let mut by_gate = BTreeMap::<_, Vec<_>>::new();
+        for (_, class, session, id) in open {
+            by_gate.entry(class).or_default().push((session, id));
+        }
+        by_gate
     }
 
     fn busy_jobs(&self) -> BTreeSet<JobId> {
@@ -205,18 +215,18 @@ impl Place {
         self.expense < LIKELY_EXPENSIVE_FROM
     }
 
-    /// What it takes of its window of reads. One that waits costs nothing, and keeps out only those that would wait in vain.
+    /// What it takes of its window of reads. One that waits costs nothing.
     fn weight(&self) -> f64 {
-        if self.awaits_verdict && self.is_likely_cheap() { 0.0 } else { self.expense * self.width }
+        if self.awaits_verdict { 0.0 } else { self.expense * self.width }
     }
 }
 
 impl Gate {
     pub(super) fn new(class: Class, cores: u32) -> Gate {
         let for_each_core = ONE_PART_READS_WINDOW.map(|places| places * cores as usize);
-        let sizes = [jobs_window(class), RECORDINGS_WINDOW, for_each_core, RECORDINGS_WINDOW];
+        let sizes = [jobs_window(class), RECORDINGS_WINDOW, for_each_core, MANY_PART_READS_WINDOW];
         let (costs, greed, refused_at) = Default::default();
-        Gate { windows: sizes.map(Window::new), costs, greed, refused_at }
+        Gate { windows: sizes.map(Window::new), cores, costs, greed, refused_at }
     }
 
     fn tick(&mut self, places: &[Place], now: Tick) {
@@ -266,9 +276,10 @@ impl Gate {
         let mut needed = [Some(JOBS), recordings, new.read.map(window_of)].into_iter().flatten();
         let has_place = needed.all(|index| {
             let window = &mut self.windows[index];
-            // A read that is likely to be cheap is worth the risk of a longer queue.
-            let is_risked = new.read.map(window_of) == Some(index) && new.is_likely_cheap();
-            let size = if is_risked { window.limits[2] } else { window.size };
+            // A read that is likely to be cheap is worth the risk of a longer queue. Any other will wait for its verdict.
+            let is_lenient = new.read.map(window_of) == Some(index)
+                && (new.is_likely_cheap() || !window.is_overloaded());
+            let size = if is_lenient { window.limits[2] } else { window.size };
             let is_closed =
                 index == RECORDINGS && new.would_overtake && window.is_overloaded() && !is_modest;
             let fits = |(all, by_equals): ([usize; WINDOWS], [usize; WINDOWS]), size: usize| {
@@ -278,7 +289,7 @@ impl Gate {
             let has_place =
                 !is_closed && (fits(with_sunk, size) || fits(without_sunk, window.limits[0]));
             if !has_place {
-                window.note_refusal(now);
+                window.note_refusals(1.0, now);
             }
             has_place
         });
@@ -288,38 +299,54 @@ impl Gate {
         has_place
     }
 
-    /// `None` while the read had better wait for those like it to show their cost.
+    /// `None` while the read had better wait. `before` has the admitted jobs and the reads that have waited for longer,
+    /// and `after` the other reads that wait.
     fn judge_read(
         &mut self,
-        places: &[Place],
+        [before, after]: [&[Place]; 2],
         new: Place,
         came_at: Tick,
         now: Tick,
     ) -> Option<bool> {
-        if !self.admits(places, new, now) {
+        let read = new.read.expect("only a read awaits its verdict");
+        if !self.admits(before, new, now) {
             return Some(false);
         }
-        let is_news =
-            new.read.is_some_and(|read| self.costs.has_been_expensive_since(read, came_at));
-        let has_seen_expense = now > came_at
-            && (!new.is_likely_cheap() || (is_news && new.expense >= READ_COST_WEIGHT));
-        let is_wary = has_seen_expense || !new.is_likely_cheap();
-        // Those that are in doubt for so long may only be waiting for the store.
-        let is_overdue = !is_wary && now.since(came_at) >= VERDICT_WAITS_MAX;
-        if is_overdue || self.is_sure_of_room(places, new, is_wary) {
+        let is_news = self.costs.has_been_expensive_since(read, came_at);
+        let is_wary = !new.is_likely_cheap() || (is_news && new.expense >= READ_COST_WEIGHT);
+        // Until there is reason to be wary, only those count that have yet to show their cost.
+        let sum = |places: &[Place]| {
+            let counts = |one: &&Place| one.read == new.read && (one.is_in_doubt || is_wary);
+            self.of_equals(places, new.user).iter().filter(counts).map(|one| one.width).sum::<f64>()
+        };
+        // Each that has lately been cheap vouches for one more, so a steady stream of cheap ones never waits.
+        let vouched = self.costs.recent_cheap(read) as f64;
+        let window = &self.windows[window_of(read)];
+        let [least, _, most] = window.limits;
+        if sum(before) < least as f64 + vouched {
             return Some(true);
         }
-        has_seen_expense.then_some(false)
+        // Reads that came before any like them had proved expensive are a burst, and not bad luck.
+        let is_burst = !self.costs.was_expensive_before(read, came_at);
+        let size = if is_burst { window.size } else { most };
+        let is_full = window.is_overloaded() || sum(before) >= size as f64 + vouched;
+        let is_outrun = !is_burst && sum(after) >= self.waiting_max(read);
+        if is_wary && now > came_at && (is_full || is_outrun) {
+            let refusals = if is_outrun { REFUSALS_PER_OUTRUN_READ } else { 1.0 };
+            self.windows[window_of(read)].note_refusals(refusals, now);
+            self.refused_at = Some(now);
+            return Some(false);
+        }
+        // Those before it may be very long, or may only be waiting for the store.
+        let patience = if is_wary || is_full { VERDICT_WAITS_MAX } else { DOUBT_LASTS_MAX };
+        (now.since(came_at) >= patience).then_some(true)
     }
 
-    /// Whether those like the read would leave it room: all of them if it `is_wary`, and else those that are in doubt.
-    /// Each that has lately been cheap vouches for one more, so a steady stream of cheap ones never waits.
-    fn is_sure_of_room(&self, places: &[Place], new: Place, is_wary: bool) -> bool {
-        let Some(read) = new.read else { return true };
-        let room = self.windows[window_of(read)].size + self.costs.recent_cheap(read);
-        let equals = self.of_equals(places, new.user);
-        let counts = |one: &&Place| one.read == new.read && (one.is_in_doubt || is_wary);
-        equals.iter().filter(counts).map(|one| one.width).sum::<f64>() < room as f64
+    fn waiting_max(&self, read: Read) -> f64 {
+        match read.is_one_part {
+            true => ONE_PART_READS_WAITING * f64::from(self.cores),
+            false => MANY_PART_READS_WAITING,
+        }
     }
 
     fn of_equals(&self, places: &[Place], user: UserId) -> Vec<Place> {
@@ -367,8 +394,8 @@ impl Window {
         }
     }
 
-    fn note_refusal(&mut self, now: Tick) {
-        (self.recent_refusals, self.used_at) = (self.recent_refusals + 1.0, now);
+    fn note_refusals(&mut self, count: f64, now: Tick) {
+        (self.recent_refusals, self.used_at) = (self.recent_refusals + count, now);
         self.size = self.limits[0].max(self.size - usize::from(self.is_overloaded()));
     }
 

@@ -7,7 +7,7 @@ use contrail_query::Policy;
 use crate::{
     Job, JobId, Method,
     peer::Context,
-    tuning::{CHEAP_READS_DECAY, READ_COST_WEIGHT, RECORDINGS_WINDOW, WINDOW_RESETS_AFTER},
+    tuning::{CHEAP_READS_DECAY, MANY_PART_READS_WINDOW, READ_COST_WEIGHT, WINDOW_RESETS_AFTER},
     units::Tick,
 };
 
@@ -30,15 +30,16 @@ struct Cost {
     /// A count that decays with time.
     recent_cheap: f64,
     seen_at: Tick,
-    expensive_at: Option<Tick>,
+    /// When the first and the latest proved expensive.
+    expensive_at: Option<[Tick; 2]>,
 }
 
-/// How much of one place in its window a read takes, if it could use `cores`. Reads of few parts fill the first size of
+/// How much of one place in its window a read takes, if it could use `cores`. Reads of few parts fill the least size of
 /// that window once they have a part for each core.
 pub(super) fn width(job: &Job, cores: u64) -> f64 {
     match &job.method {
         Method::Read { parts, .. } if parts.len() > 1 => {
-            ((parts.len() * RECORDINGS_WINDOW[1]) as f64 / cores as f64).min(1.0)
+            ((parts.len() * MANY_PART_READS_WINDOW[0]) as f64 / cores as f64).min(1.0)
         }
         _ => 1.0,
     }
@@ -67,11 +68,18 @@ impl Costs {
         cost.expensive_part += READ_COST_WEIGHT * (f64::from(is_expensive) - cost.expensive_part);
         cost.recent_cheap += f64::from(!is_expensive);
         cost.seen_at = now;
-        cost.expensive_at = is_expensive.then_some(now).or(cost.expensive_at);
+        if is_expensive {
+            cost.expensive_at.get_or_insert([now; 2])[1] = now;
+        }
     }
 
     pub(super) fn has_been_expensive_since(&self, read: Read, since: Tick) -> bool {
-        self.0.get(&read).is_some_and(|cost| cost.expensive_at > Some(since))
+        self.0.get(&read).and_then(|cost| cost.expensive_at).is_some_and(|[_, last]| last > since)
+    }
+
+    pub(super) fn was_expensive_before(&self, read: Read, moment: Tick) -> bool {
+        let times = self.0.get(&read).and_then(|cost| cost.expensive_at);
+        times.is_some_and(|[first, _]| first < moment)
     }
 
     pub(super) fn expensive_part(&self, read: Read) -> f64 {
