@@ -31,7 +31,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::{
     Config, DiskCache, Library, Statistics, Transport,
-    files::{Files, PIECE_BYTES},
+    files::{Entry, Files, PIECE_BYTES},
     graph_cache::PageCache,
     graphs::Graphs,
     lock, probe,
@@ -245,11 +245,14 @@ impl Driver {
             self.chores.wait().await;
         }
         // Left to the end of the process, the kernel would free them one after another.
-        for entry in self.files.remove_temporary() {
-            self.chores.spawn_blocking_on(|| entry.delete(), &self.runtime);
-        }
+        self.files.remove_temporary().into_iter().for_each(|entry| self.begin_deleting(entry));
         self.chores.wait().await;
         self.files.remove_overflow();
+    }
+
+    fn begin_deleting(self: &Arc<Self>, entry: Entry) {
+        let driver = self.clone();
+        self.chores.spawn_blocking_on(move || driver.files.delete(entry), &self.runtime);
     }
 
     /// Makes a file for a task. The caches first make room for it, if room is short.
@@ -309,7 +312,7 @@ impl Driver {
             }
             Effect::Delete(blob) => {
                 if let Some(entry) = self.files.remove(blob) {
-                    self.chores.spawn_blocking_on(|| entry.delete(), &self.runtime);
+                    self.begin_deleting(entry);
                 }
             }
             Effect::Wake(job) => _ = lock(&self.wakers).get(&job).map(|waker| waker.notify_one()),

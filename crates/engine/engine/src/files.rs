@@ -14,7 +14,7 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -49,6 +49,8 @@ pub(crate) struct Files {
     open_files_max: usize,
     overflow: Mutex<Option<Overflow>>,
     entries: Mutex<HashMap<BlobId, Entry>>,
+    /// The names of summaries that were removed and are not deleted yet.
+    leaving: Mutex<HashMap<PathBuf, Arc<OnceLock<()>>>>,
     next_id: AtomicU64,
 }
 
@@ -141,6 +143,7 @@ impl Files {
             open_files_max: (descriptors / DESCRIPTORS_DIVISOR) as usize,
             overflow: Mutex::default(),
             entries: Mutex::default(),
+            leaving: Mutex::default(),
             next_id: AtomicU64::default(),
         })
     }
@@ -202,7 +205,9 @@ impl Files {
     ) -> Stored {
         let name = |(series, span)| summary_names::name(series, span, hash, self.trust);
         let name = summary.filter(|_| self.keeps_summaries).map(name);
-        let cached = name.map(|name| self.folder().join(name)).filter(|it| link(&file, it));
+        let path = name.map(|name| self.folder().join(name));
+        // A summary that is made again has the name of the one that it replaces.
+        let cached = path.inspect(|it| self.free_name(it)).filter(|it| link(&file, it));
         let trusted_at = stamp(&file);
         let place = match cached {
             Some(path) => Place::Cached(path),
@@ -240,9 +245,28 @@ impl Files {
         lock(&self.entries).entry(id).and_modify(|entry| entry.trusted_at = trusted_at);
     }
 
-    /// The caller must [delete](Entry::delete) it, which can take long.
+    /// The caller must [delete](Files::delete) it, which can take long.
     pub(crate) fn remove(&self, id: BlobId) -> Option<Entry> {
-        lock(&self.entries).remove(&id)
+        let entry = lock(&self.entries).remove(&id)?;
+        if let Place::Cached(path) = &entry.place {
+            lock(&self.leaving).insert(path.clone(), Arc::default());
+        }
+        Some(entry)
+    }
+
+    pub(crate) fn delete(&self, entry: Entry) {
+        if let Place::Cached(path) = entry.place {
+            self.free_name(&path);
+        }
+    }
+
+    /// Deletes the removed summary that has this name, if any, or waits for whoever is doing so.
+    fn free_name(&self, path: &Path) {
+        let Some(deletion) = lock(&self.leaving).get(path).cloned() else { return };
+        deletion.get_or_init(|| {
+            _ = fs::remove_file(path);
+            lock(&self.leaving).remove(path);
+        });
     }
 
     /// Removes the files that no later process could use.
@@ -297,14 +321,6 @@ impl Files {
     }
 }
 
-impl Entry {
-    pub(crate) fn delete(self) {
-        if let Place::Cached(path) = self.place {
-            _ = fs::remove_file(path);
-        }
-    }
-}
-
 impl Temporary {
     /// For reading only.
     pub(crate) fn open(&self) -> io::Result<File> {
@@ -353,6 +369,22 @@ mod tests {
         let held = files.hold(unlinked);
         assert!(matches!(held, Temporary::Named(_)));
         assert_eq!(io::read_to_string(held.open().unwrap()).unwrap(), "text");
+    }
+
+    /// A summary that is made again gets the same name, and a deletion may wait for a thread.
+    #[test]
+    fn a_summary_that_is_made_again_before_the_old_one_is_deleted_stays_in_the_cache() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Files::open(NodeId(0), Some(folder.path()), Trust::AnyWriter).unwrap();
+        let summary = (Series::of_outputs([0; 32], Policy::Data), Span::new(0, 1));
+        let files = open();
+        let make = || files.keep(files.create().unwrap(), 0, 0, Some(summary)).id;
+        let old = files.remove(make()).unwrap();
+        let new = make();
+        files.delete(old);
+        assert_eq!(open().recover().unwrap().len(), 1);
+        files.delete(files.remove(new).unwrap());
+        assert_eq!(open().recover().unwrap().len(), 0);
     }
 
     /// Whoever else can write to the cache can do that while a query runs.
