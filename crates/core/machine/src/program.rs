@@ -13,13 +13,21 @@ use crate::{Address, Instruction, MEMORY_END, MEMORY_START, Memory, Op, PAGE_SIZ
 const MAX_LOADED_BYTES: u64 = 256 << 20;
 /// A block of this many zero bytes is left out of a loaded program, since memory starts as zeros.
 const BLOCK_BYTES: u32 = 64 << 10;
+/// A file can have millions of segments. Each is sorted, and kept, in lists that may be half empty or growing.
+const SEGMENT_BYTES: usize = 3 * (size_of::<usize>() + size_of::<Segment>());
+/// The same for a part. That also covers what the allocator adds to its contents.
+const PART_BYTES: usize = 3 * size_of::<Part>();
 
 /// A checked and decoded program. Code pages are read-only, so decoding once is enough.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Program {
     entry: Address,
-    /// In ascending order of address.
-    segments: Vec<Segment>,
+    /// In ascending order of address, like the parts.
+    executable_segments: Vec<Segment>,
+    /// The rest of each segment is zeros, which cost nothing here and are all illegal as instructions.
+    parts: Vec<Part>,
+    /// Those of all the parts, one after another.
+    instructions: Vec<Instruction>,
     memory_bytes: u64,
 }
 
@@ -46,9 +54,6 @@ struct Segment {
     address: u32,
     size: u32,
     executable: bool,
-    /// In ascending order of address. The rest of the segment is zeros, which cost nothing here and
-    /// are all illegal as instructions.
-    parts: Vec<Part>,
 }
 
 /// Bytes that the file loads at consecutive addresses.
@@ -56,8 +61,9 @@ struct Segment {
 struct Part {
     address: u32,
     contents: Vec<u8>,
-    /// From the first aligned address on. It is empty unless the segment is executable.
-    code: Vec<Instruction>,
+    /// Indexes of the program's instructions, from the first aligned address on. It is empty unless the
+    /// segment is executable.
+    code: Range<usize>,
 }
 
 /// Decoded instructions at consecutive addresses.
@@ -90,31 +96,42 @@ impl Program {
             return Err(LoadError::NotStatic);
         }
 
-        let mut loaded: Vec<_> = headers
+        let loaded = headers
             .iter()
-            .filter(|header| header.p_type(endian) == elf::PT_LOAD && header.p_memsz(endian) > 0)
-            .collect();
+            .filter(|header| header.p_type(endian) == elf::PT_LOAD && header.p_memsz(endian) > 0);
         let sizes =
-            loaded.iter().map(|header| u64::from(header.p_filesz(endian)).min(file.len() as u64));
+            loaded.clone().map(|header| u64::from(header.p_filesz(endian)).min(file.len() as u64));
         if sizes.sum::<u64>() > MAX_LOADED_BYTES {
             return Err(LoadError::TooLarge);
         }
-        loaded.sort_by_key(|header| header.p_vaddr(endian));
-        let mut segments: Vec<Segment> = Vec::new();
         let mut memory_bytes = 0;
+        let mut charge = |bytes: usize| {
+            memory_bytes += bytes as u64;
+            if memory_bytes > limit { Err(LoadError::TooHeavy(limit)) } else { Ok(()) }
+        };
+        charge(loaded.clone().count() * SEGMENT_BYTES)?;
+        let mut loaded = Vec::from_iter(loaded);
+        loaded.sort_by_key(|header| header.p_vaddr(endian));
+
+        let (mut executable_segments, mut parts) = (Vec::new(), Vec::new());
+        let (mut free, mut words) = (0, 0);
         for header in loaded {
-            let free = segments.last().map_or(0, |last| last.address + last.size);
-            let (mut segment, contents) = Segment::new(header, file, free)?;
+            let (segment, contents) = Segment::new(header, file, free)?;
             for range in non_zero_ranges(segment.address, contents) {
-                memory_bytes += Part::memory_bytes(range.len(), segment.executable);
-                if memory_bytes > limit {
-                    return Err(LoadError::TooHeavy(limit));
-                }
-                segment.add_part(segment.address + range.start as u32, &contents[range]);
+                let address = segment.address + range.start as u32;
+                let code = words..words + segment.instructions_in(address, range.len());
+                charge(PART_BYTES + range.len() + code.len() * size_of::<Instruction>())?;
+                words = code.end;
+                parts.push(Part { address, contents: contents[range].to_vec(), code });
             }
-            segments.push(segment);
+            free = segment.address + segment.size;
+            executable_segments.extend(segment.executable.then_some(segment));
         }
-        Ok(Program { entry: Address(header.e_entry(endian)), segments, memory_bytes })
+        let mut instructions = Vec::with_capacity(words);
+        instructions.extend(parts.iter().flat_map(Part::decode));
+        assert_eq!(instructions.len(), words, "every part has the words that were counted");
+        let entry = Address(header.e_entry(endian));
+        Ok(Program { entry, executable_segments, parts, instructions, memory_bytes })
     }
 
     /// What this value holds, apart from any machine that runs the program.
@@ -125,7 +142,7 @@ impl Program {
     /// How many pages of memory are in use before the first instruction.
     pub fn pages(&self) -> usize {
         let (mut count, mut counted_to) = (0, 0);
-        for part in self.parts() {
+        for part in &self.parts {
             let start = part.address as usize;
             let end_page = (start + part.contents.len()).div_ceil(PAGE_SIZE);
             count += end_page - counted_to.max(start / PAGE_SIZE);
@@ -134,17 +151,13 @@ impl Program {
         count
     }
 
-    fn parts(&self) -> impl Iterator<Item = &Part> {
-        self.segments.iter().flat_map(|segment| &segment.parts)
-    }
-
     /// An [`Observer`](crate::Observer) is shown the program's own copy of an instruction, whose place
     /// gives its address. Panics for any other copy.
     pub fn address_of(&self, instruction: &Instruction) -> Address {
-        let within = |(start, code): (Address, &[Instruction])| {
-            Some(Address(start.0 + 4 * code.element_offset(instruction)? as u32))
-        };
-        self.code().find_map(within).expect("the machine runs the program's code")
+        let index = self.instructions.element_offset(instruction);
+        let index = index.expect("the machine runs the program's code");
+        let part = &self.parts[self.parts.partition_point(|part| part.code.end <= index)];
+        Address(part.first_word() + 4 * (index - part.code.start) as u32)
     }
 
     pub fn entry(&self) -> Address {
@@ -153,8 +166,8 @@ impl Program {
 
     /// The stretches of instructions, each with the address of its first, in ascending order.
     pub fn code(&self) -> impl Iterator<Item = (Address, &[Instruction])> {
-        let with_code = self.parts().filter(|part| !part.code.is_empty());
-        with_code.map(|part| (Address(part.address.next_multiple_of(4)), &part.code[..]))
+        let with_code = self.parts.iter().filter(|part| !part.code.is_empty());
+        with_code.map(|part| (Address(part.first_word()), &self.instructions[part.code.clone()]))
     }
 
     /// `None` unless `pc` is an aligned address within the code.
@@ -165,7 +178,7 @@ impl Program {
     /// Every aligned word that the file loads, but for long runs of zeros. Among them are any
     /// pointers to its code.
     pub fn words(&self) -> impl Iterator<Item = u32> {
-        self.parts().flat_map(|part| {
+        self.parts.iter().flat_map(|part| {
             let padding = part.address.wrapping_neg() as usize % 4;
             let (words, _) = part.contents.get(padding..).unwrap_or_default().as_chunks();
             words.iter().copied().map(u32::from_le_bytes)
@@ -176,30 +189,29 @@ impl Program {
     pub fn is_read_only(&self, address: Address) -> bool {
         let page = |address: u32| address as usize / PAGE_SIZE;
         let last_page = |segment: &Segment| page(segment.address + (segment.size - 1));
-        let first = self.segments.partition_point(|segment| last_page(segment) < page(address.0));
-        (self.segments[first..].iter())
-            .take_while(|segment| page(segment.address) <= page(address.0))
-            .any(|segment| segment.executable)
+        let segments = &self.executable_segments;
+        let first = segments.partition_point(|segment| last_page(segment) < page(address.0));
+        segments.get(first).is_some_and(|segment| page(segment.address) <= page(address.0))
     }
 
     /// No address from this one on is read-only.
     pub fn read_only_end(&self) -> Address {
-        let last = self.segments.iter().rfind(|segment| segment.executable);
-        let end = last.map_or(0, |segment| segment.address + segment.size);
+        let end =
+            self.executable_segments.last().map_or(0, |segment| segment.address + segment.size);
         Address(end.next_multiple_of(PAGE_SIZE as u32))
     }
 
     /// Leaves `memory` as it is before the first instruction, with no page counted as changed.
     pub(crate) fn install(&self, memory: &mut Memory) {
         memory.clear();
-        for part in self.parts() {
+        for part in &self.parts {
             memory
                 .write(Address(part.address), part.contents.len() as u32)
                 .expect("segments lie in memory, and nothing is protected yet")
                 .copy_from_slice(&part.contents);
         }
         memory.take_changed_pages();
-        for segment in self.segments.iter().filter(|segment| segment.executable) {
+        for segment in &self.executable_segments {
             memory.protect(Address(segment.address), segment.size);
         }
     }
@@ -213,23 +225,23 @@ impl Program {
             rs2: crate::Register::ZERO,
             immediate: 0,
         }];
-        let after = self.segments.partition_point(|segment| segment.address <= pc);
-        let segment = self.segments[..after].last().filter(|segment| segment.executable)?;
+        let after = self.executable_segments.partition_point(|segment| segment.address <= pc);
+        let segment = self.executable_segments[..after].last()?;
         if !pc.is_multiple_of(4) || u64::from(pc - segment.address) + 4 > u64::from(segment.size) {
             return None;
         }
-        let after = segment.parts.partition_point(|part| part.address <= pc);
-        let code = segment.parts[..after]
-            .last()
-            .map(|part| Code { start: part.address.next_multiple_of(4), instructions: &part.code });
+        let after = self.parts.partition_point(|part| part.address <= pc);
+        let code = self.parts[..after].last().map(|part| Code {
+            start: part.first_word(),
+            instructions: &self.instructions[part.code.clone()],
+        });
         let code = code.filter(|code| code.get(pc).is_some());
         Some(code.unwrap_or(Code { start: pc, instructions: ZEROS }))
     }
 }
 
 impl Segment {
-    /// A segment with no parts yet, and its bytes in the file. `free` is the lowest address that
-    /// earlier segments leave free.
+    /// A segment, and its bytes in the file. `free` is the lowest address that earlier ones leave free.
     fn new<'a>(
         header: &elf::ProgramHeader32<LittleEndian>,
         file: &'a [u8],
@@ -252,24 +264,28 @@ impl Segment {
         };
 
         let executable = header.p_flags(LittleEndian) & elf::PF_X != 0;
-        Ok((Segment { address, size, executable, parts: Vec::new() }, contents))
+        Ok((Segment { address, size, executable }, contents))
     }
 
-    fn add_part(&mut self, address: u32, contents: &[u8]) {
+    /// How many instructions begin within `len` bytes from `address`, and end within the segment.
+    fn instructions_in(&self, address: u32, len: usize) -> usize {
         let first_word = address.next_multiple_of(4);
         let whole_words = (self.address + self.size).saturating_sub(first_word) / 4;
-        let code = (contents.get((first_word - address) as usize..).unwrap_or_default().chunks(4))
-            .take(if self.executable { whole_words as usize } else { 0 })
-            .map(|bytes| decode(bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte))))
-            .collect();
-        self.parts.push(Part { address, contents: contents.to_vec(), code });
+        let begun = len.saturating_sub((first_word - address) as usize).div_ceil(4);
+        if self.executable { begun.min(whole_words as usize) } else { 0 }
     }
 }
 
 impl Part {
-    fn memory_bytes(len: usize, executable: bool) -> u64 {
-        let code = if executable { len.div_ceil(4) * size_of::<Instruction>() } else { 0 };
-        (size_of::<Part>() + len + code) as u64
+    fn first_word(&self) -> u32 {
+        self.address.next_multiple_of(4)
+    }
+
+    fn decode(&self) -> impl Iterator<Item = Instruction> {
+        let padding = (self.first_word() - self.address) as usize;
+        let words = self.contents.get(padding..).unwrap_or_default().chunks(4);
+        (words.take(self.code.len()))
+            .map(|bytes| decode(bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte))))
     }
 }
 
