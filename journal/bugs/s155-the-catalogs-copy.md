@@ -25,6 +25,7 @@ takes half its size again, which the request pays from the pool of bodies. Only 
 (`cluster/catalog/src/turns.rs`), and `MemoryPlan` has room for all turns. The names of a task's chunks are found within the task's reservation, before its executor uses that.
 
 **Tests.** The three of `cluster/catalog/tests/catalog/large_manifests.rs`, which all failed before. Two count what the allocator hands out. They replace a test of the plan's sums, which no fix could have made pass.
+The two uploads now take a real front to 0.11 GiB, and sixteen reads of their manifests at once to 0.30.
 
 **Cost.** The turns have 102 MiB. A quarter of the cache of chunks in memory goes to that, and the engine of a 4 GiB node has 86 MiB less. A read of a manifest takes one more request to the store.
 Manifests of over 2 MiB are read one at a time, in order of arrival, so a user who has one can delay others who do. An open recording weighs its stored manifest too. No format has changed.

@@ -11,13 +11,14 @@ use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 
-use crate::listing::CHUNK_NAMES_MAX;
 use crate::state::encode;
 use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId, layout};
 
 /// With so many, the check stays at the next damaged chunk until that is mended.
 const DAMAGED_CHUNKS_MAX: usize = 1024;
+/// No pool pays for them, so they must fit in the half MiB that every request is reckoned to take.
+const WRITES_PER_STEP_MAX: usize = 4096;
 
 /// The last write of a chunk. They are ordered by time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,8 +56,8 @@ impl Catalog {
         let began = self.write_probe().await?;
         let survey = self.survey(folder, contents, checked.through).await?;
         let writes = Vec::from_iter(survey.unchecked);
-        let hashes = Vec::from_iter(writes.iter().map(|write| ChunkHash(write.chunk)));
-        let verdicts = self.take_step(folder, None, hashes.len(), |place| hashes[place]).await?;
+        let hash_at = |place: usize| ChunkHash(writes[place].chunk);
+        let verdicts = self.take_step(folder, None, writes.len(), hash_at).await?;
         let noted = checked.note(&writes, &verdicts);
         // Writes since the probe are left to the next length, or a busy recorder would never get one.
         let left = if checked.through < began { survey.unchecked_count - noted } else { 0 };
@@ -64,7 +65,7 @@ impl Catalog {
         self.store.put(&folder.checked(), encode(&checked).into()).await?;
 
         if noted < verdicts.len() {
-            return Err(Error::DamagedRun { upload: folder, chunk: hashes[noted] });
+            return Err(Error::DamagedRun { upload: folder, chunk: hash_at(noted) });
         }
         let damaged = checked.damaged.iter().map(|&hash| ChunkHash(hash));
         let is_named = |hash: &ChunkHash| contents.chunks.place_of_hash(*hash).is_some();
@@ -106,7 +107,7 @@ impl Catalog {
                 unchecked_count += 1;
                 unchecked.insert(write);
             }
-            if unchecked.len() > CHUNK_NAMES_MAX {
+            if unchecked.len() > WRITES_PER_STEP_MAX {
                 unchecked.pop_last();
             }
         }

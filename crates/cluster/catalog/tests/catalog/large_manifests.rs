@@ -1,4 +1,4 @@
-//! The largest manifests take no more memory than a node counts for them.
+//! The largest manifests, and the checks of their chunks, take no more memory than a node counts for them.
 //!
 //! The allocator counts what is asked of it. Each test has a process of its own, so that is exact.
 
@@ -6,10 +6,12 @@ use bytes::Bytes;
 use contrail_catalog::{Error, MANIFESTS_BYTES_MAX, bytes_to_finish};
 use contrail_machine::{End, Fault};
 use contrail_recording::{ChunkHash, RecordingId};
+use futures::FutureExt;
 use futures::future::join_all;
+use object_store::ObjectStoreExt;
 use peak_alloc::PeakAlloc;
 
-use crate::fixture::{Fixture, named, user};
+use crate::fixture::{Fixture, Sample, named, user};
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
@@ -103,4 +105,33 @@ async fn small_manifests_that_claim_to_continue_a_large_one_read_it_in_turn() {
         }
         begun = store.count_stuck_reads() => assert_eq!(begun, 1, "so many were reading the manifest at once"),
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checking_a_run_with_very_many_chunks_takes_no_more_than_any_request_may() {
+    const REQUEST_BYTES: usize = 512 << 10;
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let Fixture { catalog, store, .. } = &fixture;
+    let upload = lengths[0].begin_run(catalog).await;
+    lengths[1].send_chunks(catalog, upload).await;
+    lengths[1].finish(catalog, upload).await.unwrap();
+    fixture.add_tiny_chunks(upload, 40_000).await;
+
+    *store.unreadable.lock().unwrap() = Some("/chunks/");
+    let before = HEAP.current_usage();
+    let held = tokio::select! {
+        outcome = lengths[1].finish(catalog, upload) => panic!("it read no chunk: {outcome:?}"),
+        held = store.count_stuck_reads().map(|_| HEAP.current_usage().saturating_sub(before)) => held,
+    };
+    assert!(held <= REQUEST_BYTES, "the request holds {held} bytes");
+
+    *store.unreadable.lock().unwrap() = None;
+    store.put(&lengths[0].first_chunk_in(upload), "damaged".into()).await.unwrap();
+    let refusal = loop {
+        match lengths[1].finish(catalog, upload).await {
+            Err(Error::Checking { .. }) => {}
+            outcome => break outcome,
+        }
+    };
+    assert!(matches!(refusal, Err(Error::DamagedRun { .. })), "{refusal:?}");
 }

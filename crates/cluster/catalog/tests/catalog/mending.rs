@@ -189,11 +189,12 @@ async fn a_run_reads_no_old_chunk_again_and_a_long_check_takes_many_steps() {
     }
     outcome.unwrap();
 
-    fixture.store.paths_read.lock().unwrap().clear();
+    let requests = [&fixture.store.paths_read, &fixture.store.paths_measured];
+    requests.iter().for_each(|paths| paths.lock().unwrap().clear());
     for pair in lengths[1..4].windows(2) {
         extend(&fixture.catalog, upload, pair).await.unwrap();
     }
-    let paths_read = fixture.store.paths_read.lock().unwrap();
+    let paths_read = requests.map(|paths| paths.lock().unwrap().clone()).concat();
     // The run's first index is read for its date.
     for (hash, _) in lengths[1].chunks.iter().filter(|chunk| !lengths[0].chunks.contains(chunk)) {
         assert!(!paths_read.iter().any(|path| path.as_ref().ends_with(&hash.name())), "{hash}");
