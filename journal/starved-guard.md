@@ -31,7 +31,7 @@ That choice lets a half-made store lead, which took four more steps:
 
 - A store that cannot have voted has no position: an etcd learner's, or that of a monitor which is still copying.
 - A member that has its promotion in its log, but not the commit index that covers it, cannot campaign. Before it leads, the guard appends
-  that commit index. This is the one place where we write to etcd's log, and it is safe because the furthest log prevails whole.
+  that commit index, and likewise for another member's removal ([Q205](bugs/q205-a-removed-member-is-called.md)). This is the one place where we write to etcd's log, and it is safe because the furthest log prevails whole.
 - A founder's log beside two `New` members is a founding that was cut short. It is not two lost disks, and needs no operator.
 - Etcd can list a member as started before it has decided the cluster's version. Going by its checks, it then refuses that member both as
   `new` and as `existing`. So a second first runs for a moment while it trusts no peer, and then restarts on the log that it wrote.

@@ -5,7 +5,7 @@
 //! record carries a checksum that runs on from the one before. The messages below are those of
 //! etcd 3.4, with only the fields that we need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -23,6 +23,7 @@ const SNAPSHOT: i64 = 5;
 /// The kind of an entry that holds a [`MembershipChange`].
 const MEMBERSHIP_CHANGE: i32 = 1;
 const ADD_VOTER: i32 = 0;
+const REMOVE: i32 = 1;
 const ADD_LEARNER: i32 = 3;
 
 #[derive(Message)]
@@ -110,6 +111,8 @@ pub(super) struct Log {
     state: HardState,
     /// By index, the entries and snapshots that say whether this member votes.
     votes: BTreeMap<u64, bool>,
+    /// The indices of the entries that remove another member.
+    removals: BTreeSet<u64>,
     end: End,
 }
 
@@ -157,10 +160,13 @@ impl Log {
         self.last_entry = Some(Position(entry.term, entry.index));
         // An entry replaces all from its index on.
         self.votes.split_off(&entry.index);
+        self.removals.split_off(&entry.index);
         if entry.kind == MEMBERSHIP_CHANGE {
             let change = MembershipChange::decode(&entry.data[..])?;
             if change.member == self.member && matches!(change.kind, ADD_VOTER | ADD_LEARNER) {
                 self.votes.insert(entry.index, change.kind == ADD_VOTER);
+            } else if change.member != self.member && change.kind == REMOVE {
+                self.removals.insert(entry.index);
             }
         }
         Ok(())
@@ -180,10 +186,18 @@ impl Log {
         self.votes.last_key_value().filter(|(_, votes)| **votes).map(|(index, _)| *index)
     }
 
-    /// Lets the member campaign, if it stopped after it had received its promotion and before it
-    /// heard that the promotion was committed. Only for the furthest log, which will prevail whole.
-    pub(super) fn commit_promotion(&self) -> Result<()> {
-        let Some(commit) = self.promotion().filter(|&index| index > self.state.commit) else {
+    fn last_removal(&self) -> Option<u64> {
+        self.removals.last().copied()
+    }
+
+    /// Notes as committed the changes of the members that a leader must know of before it calls its
+    /// seconds. Only for the furthest log, which will prevail whole.
+    ///
+    /// Without its own promotion it could not campaign. Without another member's removal it could
+    /// call that member, whose copy would then outrank the other logs and yet could never lead.
+    pub(super) fn commit_membership(&self) -> Result<()> {
+        let last = self.promotion().max(self.last_removal());
+        let Some(commit) = last.filter(|&index| index > self.state.commit) else {
             return Ok(());
         };
         let data = HardState { commit, ..self.state.clone() }.encode_to_vec();
@@ -243,6 +257,15 @@ mod tests {
 
     /// Cuts the log of the member's one store at the entry that promotes it.
     fn cut_at_promotion(cluster: &TestCluster, name: &str, keeps_promotion: bool) -> PathBuf {
+        cut_at(cluster, name, Log::promotion, keeps_promotion)
+    }
+
+    fn cut_at(
+        cluster: &TestCluster,
+        name: &str,
+        entry: fn(&Log) -> Option<u64>,
+        keeps_entry: bool,
+    ) -> PathBuf {
         let stores = fs::read_dir(cluster.status(name).unwrap().data).unwrap();
         let mut stores = stores.map(|entry| entry.unwrap().path().join("etcd"));
         let data = stores.find(|path| path.exists()).unwrap();
@@ -251,8 +274,8 @@ mod tests {
         let length = loop {
             let (before, record) = (end.offset, end.next_record(&bytes).unwrap());
             let index = || Entry::decode(&record.data[..]).unwrap().index;
-            if record.kind == ENTRY && Some(index()) == log.promotion() {
-                break if keeps_promotion { end.offset } else { before };
+            if record.kind == ENTRY && Some(index()) == entry(&log) {
+                break if keeps_entry { end.offset } else { before };
             }
         };
         fs::write(&log.end.file, &bytes[..length]).unwrap();
@@ -282,6 +305,35 @@ mod tests {
         let asks = || cluster.status("etcd-2").unwrap().detail.contains("for an operator");
         assert!(holds_within(PATIENCE, asks));
         cluster.accept_loss("etcd-2").unwrap();
+        cluster.start_roles(&[Role::Etcd]).unwrap();
+        let is_saved = || cluster.etcd_get("key").is_ok_and(|value| value.unwrap() == "saved");
+        assert!(holds_within(PATIENCE, is_saved));
+    }
+
+    /// With etcd-1 away, the member that is removed is the only one that the leader could call.
+    #[test]
+    fn a_member_that_the_leaders_log_removes_is_not_called_as_a_second() {
+        let cluster = TestCluster::etcd(0).unwrap();
+        assert!(holds_within(PATIENCE, || cluster.etcd_put("key", "saved").is_ok()));
+        cluster.kill("etcd-2").unwrap();
+        assert!(holds_within(PATIENCE, || cluster.etcd_remove("etcd-2").is_ok()));
+        cluster.kill_all().unwrap();
+        let log = Log::read(&cut_at(&cluster, "etcd-0", Log::last_removal, true)).unwrap();
+        assert!(log.last_removal() > Some(log.state.commit));
+
+        let detail = || cluster.status("etcd-0").unwrap().detail;
+        let furthest = || {
+            let stores = fs::read_dir(cluster.status("etcd-2").unwrap().data).unwrap().flatten();
+            stores.filter_map(|store| Log::read(&store.path().join("etcd")).ok()?.position()).max()
+        };
+        ["etcd-0", "etcd-2"].iter().for_each(|name| cluster.begin_start(name).unwrap());
+        assert!(holds_within(PATIENCE, || detail().contains("for etcd-1: without a quorum")));
+        assert!(holds_within(PATIENCE, || cluster.accept_loss("etcd-0").is_ok()));
+        assert!(holds_within(PATIENCE, || {
+            let has_found_no_second = detail().contains("must be present");
+            assert!(furthest() < log.position(), "etcd-2 has copied the log that removes it");
+            has_found_no_second
+        }));
         cluster.start_roles(&[Role::Etcd]).unwrap();
         let is_saved = || cluster.etcd_get("key").is_ok_and(|value| value.unwrap() == "saved");
         assert!(holds_within(PATIENCE, is_saved));

@@ -247,7 +247,7 @@ impl Voter for Member<'_> {
     }
 
     fn resume(&self, store: &Store) -> Result<Command> {
-        Log::read(&store.folder.join(DATA_FOLDER))?.commit_promotion()?;
+        Log::read(&store.folder.join(DATA_FOLDER))?.commit_membership()?;
         let mut command = self.command(store)?;
         command.arg("--initial-cluster-state=existing");
         Ok(command)
