@@ -113,16 +113,20 @@ fn admit_gateways(
         return Ok(());
     }
     let identity = &supervisor.process.config.identity;
-    let mut create = setup.program("radosgw-admin");
-    create.args(["user", "create", "--uid", STORE_USER, "--display-name", STORE_USER]);
-    create.args(["--access-key", STORE_USER, "--secret-key", identity.store_key.reveal()]);
-    // An earlier attempt may have been cut short right after it had made the user.
-    let mut find = setup.program("radosgw-admin");
-    find.args(["user", "info", "--uid", STORE_USER]);
     // The tool waits for the store, which may wait for this monitor to be started again.
-    let run =
-        |tool| supervisor.run_tool_while(tool, || ended.try_recv() == Err(TryRecvError::Empty));
-    run(create).or_else(|_| run(find))?;
+    let user = |arguments: &[&str]| {
+        let mut tool = setup.program("radosgw-admin");
+        tool.arg("user").args(arguments);
+        supervisor.run_tool_while(tool, || ended.try_recv() == Err(TryRecvError::Empty))
+    };
+    let names = ["--uid", STORE_USER, "--display-name", STORE_USER, "--access-key", STORE_USER];
+    let create = [&["create"], &names[..], &["--secret-key", identity.store_key.reveal()]].concat();
+    // An earlier attempt may have been cut short after it had made the user, or half of it.
+    if let Err(error) = user(&create).or_else(|_| user(&["info", "--access-key", STORE_USER])) {
+        // The next attempt begins anew. Ceph refuses to remove a user that has a bucket.
+        let _ = user(&["rm", "--uid", STORE_USER]);
+        return Err(error);
+    }
     let permissions = [("mon", "allow r"), ("osd", "allow rwx")];
     let entry = keyring(GATEWAY, needed(&identity.gateway_key)?, &permissions);
     session.command(&json!({ "prefix": "auth import" }), &entry).map(drop)

@@ -33,3 +33,26 @@ fn a_supervisor_ends_with_its_monitor_though_the_store_keeps_its_tool_waiting() 
     eventually("going on", || cluster.ceph("osd unset", &["key=pause".into()]));
     cluster.start_roles(&[Role::Monitor, Role::Storage, Role::Gateway]).unwrap();
 }
+
+/// The tool writes the user first, and then the entry by which a gateway finds it from its key.
+#[test]
+fn a_user_that_was_half_made_is_made_again() {
+    let cluster = TestCluster::with_roles(0, &[Role::Etcd, Role::Monitor, Role::Storage]).unwrap();
+    eventually("the end of the preparation", || {
+        let log = fs::read(cluster.status("monitor-0").unwrap().log).unwrap();
+        String::from_utf8_lossy(&log).contains("the store acknowledges").then_some(()).ok_or(())
+    });
+    let options = cluster.client_file().with_file_name("hosts/monitor-1/run/monitor-1/ceph.conf");
+    let mut remove = Command::new("rados");
+    remove.arg("--conf").arg(options).arg("--no-mon-config");
+    remove.args(["--pool", "default.rgw.meta", "--namespace", "users.keys", "rm", "contrail"]);
+    eventually("removing the entry", || {
+        let output = remove.output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr).into_owned();
+        let is_gone = output.status.success() || complaint.contains("No such file");
+        is_gone.then_some(()).ok_or(complaint)
+    });
+    cluster.kill("monitor-0").unwrap();
+    eventually("removing the key", || cluster.ceph("auth del", &["entity=client.gateway".into()]));
+    cluster.start_roles(&[Role::Monitor, Role::Gateway]).unwrap();
+}
