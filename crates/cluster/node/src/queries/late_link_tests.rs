@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 
 use super::LocalQueries;
 
-const POLL_PAUSE: Duration = Duration::from_millis(10);
+pub(super) const POLL_PAUSE: Duration = Duration::from_millis(10);
 
 /// Holds up the reply to the first read in which a link's coordinator finds the graph's `state`.
 #[derive(Debug, Default)]
@@ -59,7 +59,7 @@ fn a_request_that_joins_a_link_in_its_last_moment_gets_a_graph() {
     });
 }
 
-fn config() -> Config {
+pub(super) fn config() -> Config {
     Config {
         cores: 1,
         memory_bytes: 1 << 40,

@@ -46,7 +46,7 @@ pub(crate) struct LocalQueries {
     answer_bytes_max: u64,
     /// The newest first.
     entries: Mutex<BTreeMap<QueryId, Arc<Entry>>>,
-    /// Held from looking for an idempotency key until its query is listed.
+    /// Held from the last look for an idempotency key until its query is listed.
     listing: tokio::sync::Mutex<()>,
     store: Arc<dyn ObjectStore>,
     _folder: TempDir,

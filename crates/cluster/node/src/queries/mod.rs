@@ -19,6 +19,8 @@ mod late_link_tests;
 mod leases;
 mod links;
 mod local;
+#[cfg(test)]
+mod local_tests;
 mod members;
 mod on_demand;
 mod quarantine;
