@@ -10,6 +10,7 @@ This came with the fix of [O2](o2-admission-counts-jobs.md), without which nothi
 One machine without a cluster no longer admits its queries one at a time, or all would wait behind such a read.
 
 **Test.** `welcome.rs` `at_half_the_full_load_at_most_one_expensive_linked_query_in_a_hundred_is_refused`. On thirty other seeds, 0.15% of narrow reads and 0.3% of wide ones were refused.
+One machine now admits requests side by side, and looks at their key again afterwards: `local_tests.rs`.
 
 **Cost.** An expensive linked query can wait 8 s for its ID, or for `busy`, where it waited 3. Up to eight reads of many parts are admitted, where six were.
 

@@ -25,5 +25,5 @@ One user's unbroken stream of `batch` queries is spared query by query. Beside e
 `later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth` is expected to fail. It once wanted five narrow answers too, which with the wide one are 75 core-seconds of the 74.8 that there are.
 Now it wants one, cores that are 80% busy, and that each other narrow query is answered or `busy`. In its run six are answered meanwhile: three that came at once, one before the loan was used up, and two once part of it was repaid.
 On real processes, in one round, a query of 5.4 s took 10.4 s beside three times the full load, and 15 s beside the full load.
-Whoever mends the rest must replace `later_narrow_queries_leave_an_accepted_query_half_of_the_cores`, which wants five narrow answers of the very same run.
+`later_narrow_queries_leave_an_accepted_query_half_of_the_cores` has the very same run. It wants five narrow answers only if the wide query is slowed by more than a fifth, so both tests can pass.
 Refusing the last three would not help on real processes, where the first three narrow ones alone add over a third. Only a floor of five sixths would, and that makes a stream of narrow queries six times slower.

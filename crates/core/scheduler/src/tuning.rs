@@ -103,6 +103,8 @@ pub(crate) const LOSS_SEALED_FROM: f64 = 30.0;
 pub(crate) const YIELDING_LASTS_MAX: u64 = 20;
 /// A query that has had its way for this long gives way to a later one again.
 pub(crate) const OVERTAKING_REMEMBERED: u64 = 50;
+/// A task that later jobs have killed this often is harried, until [`OVERTAKING_REMEMBERED`] after the last time.
+pub(crate) const HARRIED_AFTER_KILLS: u32 = 3;
 
 /// How often a job has the lease, compared with others.
 pub(crate) const fn floor_weight(class: Class, is_overtaken: bool) -> f64 {

@@ -237,11 +237,40 @@ fn a_user_who_keeps_replacing_many_endless_queries_holds_up_no_small_one() {
     });
 }
 
-/// The wait of an accepted query alone, and beside later narrow ones.
-fn waits_alone_and_overtaken(seed: u64) -> [Duration; 2] {
-    waits_of_a_replay_of(seconds(60), seed)
+/// A core has memory for two replays, and the link's lease holds one of them. The query runs between the quick ones.
+/// It takes 2 s alone.
+#[test]
+fn a_query_whose_replays_each_quick_query_kills_still_ends_beside_a_link() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        (cluster.pace.restore, cluster.pace.best_luck) = (Duration::from_millis(50), 1.0);
+        let strategy = [Strategy::Backward, Strategy::PruneThenForward][seed as usize % 2];
+        let parts = [[0.0, 0.1], [0.9, 1.0]];
+        let asked = spanning(&mut cluster).question_between(parts, Policy::Data, strategy);
+        let mut quick = subject(&mut cluster, 4).whole_question(Policy::Data, Strategy::Backward);
+        let mut ask_quick_ones = |cluster: &mut Cluster, count: usize| {
+            cluster.pace.replay = Duration::from_millis(100);
+            for turn in 0..count {
+                quick = quick.about_twin(&mut cluster.random);
+                cluster.submit(nodes[turn % nodes.len()], &quick);
+                cluster.run_for(5 * TICK);
+            }
+        };
+        cluster.pace.replay = seconds(200);
+        let linked = question(&spanning(&mut cluster), 0);
+        cluster.link(nodes[1], &linked, u64::MAX);
+        ask_quick_ones(&mut cluster, 6);
+        cluster.pace.replay = seconds(7);
+        let query = cluster.submit(nodes[0], &asked.unwrap());
+        ask_quick_ones(&mut cluster, 40);
+        assert_eq!(cluster.ending(query), Some(Ending::Answered), "{}", cluster.tally);
+        assert_eq!(cluster.tally.count("queries refused"), 0);
+        assert!(cluster.run_until(DEADLINE, |cluster| cluster.graph(linked.job.series).is_some()));
+        cluster.finish(DEADLINE)
+    });
 }
 
+/// The wait of an accepted query alone, and beside later narrow ones.
 fn waits_of_a_replay_of(replay: Duration, seed: u64) -> [Duration; 2] {
     [0, 4].map(|count| {
         let (cluster, wait) = replay_beside(count, replay, seed);
@@ -265,11 +294,15 @@ fn replay_beside(clients: usize, replay: Duration, seed: u64) -> (Cluster, Durat
     (cluster, wait)
 }
 
+/// Five narrow ones are answered meanwhile, unless it is slowed by at most a fifth, which has no room for so many.
 #[test]
 fn later_narrow_queries_leave_an_accepted_query_half_of_the_cores() {
     check(4, |seed| {
-        let [alone, beside] = waits_alone_and_overtaken(seed);
+        let [(_, alone), (cluster, beside)] =
+            [0, 4].map(|clients| replay_beside(clients, seconds(60), seed));
         assert!(beside <= alone.mul_f64(2.5), "{alone:?} became {beside:?}");
+        let narrow_min = if beside <= alone.mul_f64(1.2) { 1 } else { 5 };
+        assert!(cluster.tally.count("queries answered") > narrow_min, "{}", cluster.tally);
         Tally::default()
     });
 }

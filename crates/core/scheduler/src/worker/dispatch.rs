@@ -238,6 +238,9 @@ impl Worker {
         {
             return self.stop_at(id, cut, context);
         }
+        if own.arrival < by.arrival {
+            entry.kills = (entry.kills.0 + 1, context.now);
+        }
         context.log(entry.job_id, Event::Preempted { task: id, memory_bytes: entry.memory_bytes });
         self.kill(id, context);
     }

@@ -7,7 +7,10 @@ use contrail_machine::{InstructionCount, Span};
 use crate::{
     Job, JobId, Output, Phase, Position, Task, TaskError, TaskId, Work,
     message::{ReplayReport, TaskReport},
-    tuning::{CONFIRMATION_LASTS, LOSS_SEALED_FROM, PACE_DECAY, PACE_TICKS_MIN, PLAIN_SPEEDUP},
+    tuning::{
+        CONFIRMATION_LASTS, HARRIED_AFTER_KILLS, LOSS_SEALED_FROM, OVERTAKING_REMEMBERED,
+        PACE_DECAY, PACE_TICKS_MIN, PLAIN_SPEEDUP,
+    },
     units::Tick,
 };
 
@@ -28,6 +31,8 @@ pub(super) struct Entry {
     pub(super) ticks_held_back: u64,
     /// It is a replay that seals before a later query takes its memory, and may take until then.
     pub(super) yields_until: Option<Tick>,
+    /// How often later jobs have taken its memory, and when they last did.
+    pub(super) kills: (u32, Tick),
     pub(super) started_at: Duration,
     pub(super) ran: Duration,
     pub(super) cpu: Duration,
@@ -80,6 +85,7 @@ impl Entry {
             lacks_memory: false,
             ticks_held_back: 0,
             yields_until: None,
+            kills: (0, Tick(0)),
             started_at,
             ran,
             cpu,
@@ -93,6 +99,12 @@ impl Entry {
 
     pub(super) fn has_ended(&self) -> bool {
         matches!(self.state, State::Ended(_))
+    }
+
+    /// It may well be running, but later jobs keep killing it before it has done anything that is kept.
+    pub(super) fn is_harried(&self, now: Tick) -> bool {
+        let (count, last_at) = self.kills;
+        count >= HARRIED_AFTER_KILLS && now.since(last_at) < OVERTAKING_REMEMBERED
     }
 
     /// A planner moves such a replay before its executor is found stalled.

@@ -11,6 +11,8 @@
 //! Slow restores make leases long, and many jobs may wait for one. So once a job is *neglected*, it is next, and the leases
 //! up to the end of its own have a larger part of the time.
 //!
+//! A task that runs in the gaps between quick jobs, and is killed by each, is *harried*. It counts as passed over even while it runs.
+//!
 //! Only the first job of a class and level can have the lease. Those behind it wait for it to end, as it will.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -177,8 +179,8 @@ impl Worker {
             let ticks = if self.is_held_back(id) { self.tasks[&id].ticks_held_back + 1 } else { 0 };
             self.tasks.get_mut(&id).expect("it is listed").ticks_held_back = ticks;
         }
-        let candidates = self.passed_over();
-        candidates.iter().for_each(|one| self.note_overtaking(one.priority));
+        let candidates = self.passed_over(context.now);
+        candidates.iter().for_each(|one| self.note_overtaking(*one, context.now));
         self.floor.add_claims(&candidates);
         self.shrink_overtaken_replays(context);
         let is_overtaken = |one: &Candidate| self.floor.waits[&one.priority.job()].is_overtaken;
@@ -266,7 +268,7 @@ impl Worker {
         self.tasks.get(&id).is_some_and(is_live) && !self.is_held_back(id)
     }
 
-    fn passed_over(&self) -> Vec<Candidate> {
+    fn passed_over(&self, now: Tick) -> Vec<Candidate> {
         let competes = |&(priority, id): &(Priority, TaskId)| {
             self.wants_core(id) && (!priority.is_lookup() || self.tasks[&id].lacks_memory)
         };
@@ -279,6 +281,7 @@ impl Worker {
                 priority.job() != job && self.tasks.get(id).is_some_and(Entry::has_memory)
             };
             let is_passed_over = |(_, id): &&(Priority, TaskId)| match index {
+                _ if self.tasks[id].is_harried(now) => true,
                 0 => self.tasks[id].lacks_memory && self.queue.iter().any(is_others),
                 _ => self.tasks[id].state != State::Running || self.floor.goes_first(*id),
             };
@@ -291,7 +294,10 @@ impl Worker {
     }
 
     /// A query gives way to one later query, but does not lose its share to a stream of them.
-    fn note_overtaking(&mut self, own: Priority) {
+    fn note_overtaking(&mut self, Candidate { priority: own, task }: Candidate, now: Tick) {
+        if own.class <= Class::Batch && self.tasks[&task].is_harried(now) {
+            self.floor.waits.entry(own.job()).or_default().is_overtaken = true;
+        }
         let overtakes = |(other, id): &&(Priority, TaskId)| {
             let is_running = self.tasks.get(id).is_some_and(|entry| entry.state == State::Running);
             is_running
