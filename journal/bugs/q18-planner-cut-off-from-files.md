@@ -30,7 +30,7 @@ A planner also claims all that it has yet to seal at every worker, since a repla
 **Tests.** In `room.rs`: `nor_on_a_lone_core_with_next_to_no_room`, `nor_if_the_first_in_line_for_the_core_is_not_the_first_for_the_disk` and `queries_that_are_a_few_epochs_apart_share_their_replays`.
 The last row has no test of its own: scripted cases did not tell it apart, and its seeds still fail.
 
-**Cost.** Only where summaries do not fit. A query may wait for one of its own class that came up to a minute later, and cores idle for longer while a planner stands in line. Orders and reports have new fields.
+**Cost.** Only where summaries do not fit. A query may wait for one of its own class that came up to a minute later (but see [Q255](q255-a-query-waits-for-cancelled-ones.md)), and cores idle for longer while a planner stands in line. Orders and reports have new fields.
 
 **Still open.** About one seed in 1,500, such as 131003382, 131004991, 141000030 and 141000212, takes 900 to 1,200 s. The last two missed the deadline before as well. Their checkpoints are so far apart that each epoch begins with seconds of plain replay, and one roomful is all that can be under way.
 So a pass moves by one roomful in that time, however many cores are idle. A replay that comes up to its span and waits there for room would mend that. It needs a new state in workers and executors, and was not tried.

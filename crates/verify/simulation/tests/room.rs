@@ -116,25 +116,38 @@ fn queries_that_are_a_few_epochs_apart_share_their_replays() {
 }
 
 /// From `calm` on a query comes every 3 s, and is cancelled when the next comes.
-fn assert_outlasts_a_stream(restore: Duration, calm: Duration) {
-    let (mut cluster, node, question) = lone_node(0, 1, restore);
+fn assert_outlasts_a_stream(setting: (Cluster, NodeId, Question), calm: Duration, limit: Duration) {
+    let (mut cluster, node, question) = setting;
     let (first, mut later) = (cluster.submit(node, &question), None);
     cluster.run_for(calm);
     while !cluster.run_until(Duration::from_secs(3), |cluster| cluster.ending(first).is_some()) {
-        assert!(cluster.now() < 2 * DEADLINE, "the first query has not ended");
+        assert!(cluster.now() < limit, "the first query has not ended");
         let earlier = later.replace(cluster.submit(node, &question));
         earlier.into_iter().for_each(|query| cluster.cancel(query));
     }
     assert!(cluster.wait(first).is_some());
 }
 
+/// Unless it waits, the first ends before it sinks below the later ones.
 #[test]
 fn nobody_waits_for_a_stream_of_queries_to_catch_up() {
-    assert_outlasts_a_stream(Duration::from_millis(800), Duration::ZERO);
+    for (replay, restore, limit) in [(45, 100, DEADLINE / 2), (12, 20, Duration::from_secs(50))] {
+        let (mut cluster, node, question) = lone_node(0, 1, Duration::from_millis(restore));
+        cluster.pace.replay = Duration::from_secs(replay);
+        assert_outlasts_a_stream((cluster, node, question), Duration::ZERO, limit);
+    }
 }
 
-/// By then the first has sunk below the later ones.
+/// By then the first has sunk below the later ones, and has only the floor's pace.
 #[test]
 fn nor_does_such_a_stream_keep_all_the_room() {
-    assert_outlasts_a_stream(Duration::from_secs(2), Duration::from_secs(150));
+    let setting = lone_node(0, 1, Duration::from_secs(2));
+    assert_outlasts_a_stream(setting, Duration::from_secs(150), 2 * DEADLINE);
+}
+
+/// Its restores cost so much more than was expected that it would sink even alone.
+#[test]
+fn nor_if_the_first_query_sinks_while_the_stream_flows() {
+    let setting = lone_node(0, 1, Duration::from_millis(800));
+    assert_outlasts_a_stream(setting, Duration::ZERO, 2 * DEADLINE);
 }

@@ -25,7 +25,7 @@ impl Planner {
         while !rest.is_empty() {
             let first = rest.remove(0);
             let leader = &self.jobs[&first];
-            if self.is_cramped(leader) {
+            if leader.waits_for_company && self.is_cramped(leader) {
                 let lag = |id: &JobId| self.jobs[id].lag_behind(leader, context);
                 let mut stragglers = Vec::from_iter(rest.extract_if(.., |id| lag(id).is_some()));
                 stragglers.sort_by_key(|id| Reverse(lag(id)));
@@ -34,6 +34,15 @@ impl Planner {
             order.push(first);
         }
         order
+    }
+
+    /// Once a job has left before its end, no earlier one waits for any other. Else a user who asks and cancels
+    /// in turn would keep them standing until they had sunk below the new ones.
+    pub(super) fn break_up_convoys(&mut self, leaver: &JobEntry) {
+        if leaver.has_begun && leaver.is_cold {
+            let earlier = self.jobs.values_mut().filter(|job| job.ticket < leaver.ticket);
+            earlier.for_each(|job| job.waits_for_company = false);
+        }
     }
 
     /// Those that better jobs have long left no room. A worker's floor is of no use to a job that has no task there,

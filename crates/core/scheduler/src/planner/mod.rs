@@ -96,6 +96,8 @@ struct JobEntry {
     supplied_at: Tick,
     /// Its stages may run, so it holds their files from now on.
     has_begun: bool,
+    /// It may lead a convoy.
+    waits_for_company: bool,
     /// It is the first wide job here, needs no replay, and has had few `pass_ticks`.
     is_light: bool,
     /// The sum, over all ticks, of the tasks other than replays that it had at workers.
@@ -218,6 +220,7 @@ impl Planner {
             read_at: context.now,
             supplied_at: context.now,
             has_begun: false,
+            waits_for_company: true,
             is_light: false,
             pass_ticks: 0,
             is_inherited: false,
@@ -665,7 +668,9 @@ impl Planner {
         let over = self.jobs.iter().filter(|(_, job)| job.clients.is_empty());
         let over: Vec<JobId> = over.map(|one| *one.0).collect();
         for id in over {
-            self.jobs.remove(&id).expect("it is listed").dataflow.stop(&mut self.workers);
+            let mut job = self.jobs.remove(&id).expect("it is listed");
+            job.dataflow.stop(&mut self.workers);
+            self.break_up_convoys(&job);
             self.pass_on_replays(id);
             self.workers.notify_all();
         }
