@@ -9,7 +9,7 @@ use contrail_settings::Limits;
 use contrail_store::Gateways;
 use contrail_workload::{Generated, Guest};
 use futures::{TryStreamExt, future::join_all};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::faults::executors_of;
 use crate::harness::{Site, assert_answer, echo, ended, eventually};
@@ -105,6 +105,20 @@ async fn a_link_that_saves_its_results_makes_a_true_graph_and_leaves_none_of_the
     eventually("its results go", async || !has_saved_results(&site, recording.id()).await).await;
 }
 
+/// If the cancellation is slower than the takeover, the successor deletes them.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_is_cancelled_while_it_has_no_coordinator() {
+    let site = Site::start(2).await;
+    let id = site.generate(Guest::Routing, INSTRUCTIONS, 1).await.recording.id();
+    let (store, other) = (store_of(&site), site.through(1));
+    store.put(&format!("{}/result", saved_results(id)).into(), "saved".into()).await.unwrap();
+    assert!(has_saved_results(&site, id).await);
+    let link = site.through(0).link(id, Policy::Data).await.unwrap().link.unwrap();
+    site.on(&["node-0"], TestCluster::kill);
+    other.cancel(&link).await.unwrap();
+    eventually("its results go", async || !has_saved_results(&site, id).await).await;
+}
+
 /// Kills `node-1` whenever it works, until a link has saved results. One that ends sooner is followed by a longer one.
 async fn saving_link(site: &Site, seed: u64) -> (Generated, String) {
     let client = site.through(0);
@@ -130,9 +144,15 @@ async fn saving_link(site: &Site, seed: u64) -> (Generated, String) {
 }
 
 async fn has_saved_results(site: &Site, id: RecordingId) -> bool {
-    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
-    let folder = format!("derived/{id}/graphs/data/unfinished").into();
-    store.list(Some(&folder)).try_next().await.unwrap().is_some()
+    store_of(site).list(Some(&saved_results(id).into())).try_next().await.unwrap().is_some()
+}
+
+fn saved_results(id: RecordingId) -> String {
+    format!("derived/{id}/graphs/data/unfinished")
+}
+
+fn store_of(site: &Site) -> Gateways {
+    Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap()
 }
 
 async fn graph(client: &Client, id: RecordingId, policy: Policy) -> Graph {

@@ -110,6 +110,7 @@ impl Queries {
             if self.query_store.end(&snapshot, &record).await? {
                 tracing::error!(query = %id, "{error}");
                 self.count_ending(&record);
+                self.begin_cleaning_up(id, &record);
             }
             return Ok(());
         }

@@ -127,6 +127,17 @@ impl Queries {
         }
     }
 
+    /// For a link that this node has ended, and that may have no coordinator to clean up after it.
+    pub(super) fn begin_cleaning_up(self: &Arc<Self>, id: QueryId, record: &Record) {
+        if !record.is_link() {
+            return;
+        }
+        let (queries, link) = (self.clone(), record.clone());
+        tokio::spawn(async move {
+            queries.parts.leave.run_until_cancelled(queries.clean_up_after_link(id, &link)).await;
+        });
+    }
+
     /// If that fails, they go with the next graph, or are evicted.
     pub(super) async fn delete_saved_results(&self, link: &Record) {
         _ = self.parts.engine.delete_saved_results(link.recording, link.query.policy).await;

@@ -163,7 +163,11 @@ impl Queries {
         Ok(Origin { recording, user, claims })
     }
 
-    pub(crate) async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {
+    pub(crate) async fn cancel(
+        self: &Arc<Self>,
+        id: QueryId,
+        token: &Token,
+    ) -> Result<QueryStatus, ApiError> {
         for _ in 0..CONFLICTS_MAX {
             let (snapshot, progress) = self.look(id).await?;
             let record = snapshot.record.clone();
@@ -189,6 +193,7 @@ impl Queries {
                 self.count_ending(&record);
                 // A coordinator elsewhere finds out when it next checks its claim.
                 self.attempt(id).inspect(|attempt| attempt.abandon());
+                self.begin_cleaning_up(id, &record);
                 return Ok(record.status(id));
             }
         }
