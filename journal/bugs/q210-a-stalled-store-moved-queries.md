@@ -11,7 +11,10 @@ and a successor that lacked anything in its caches could not even begin. It also
 It gives way only if one of them does, or none can be asked.
 
 **Tests.** `half_alive.rs` `a_coordinator_keeps_its_query_while_no_node_has_the_store`, and for the other side `a_coordinator_that_alone_has_lost_the_store_gives_its_query_up`.
+Both link their recording first. At first they did not, and then the query was refused if no summary had happened to be made on its coordinator, as when that node was slow for a moment.
 
 **Cost.** A new call between nodes, `TryStore`. A node of 0.1.0 does not have it, and counts as one that cannot be asked. A node that alone has lost the store gives way later by that call and one request to the store.
 
 **What remains.** An attempt still ends when one of its requests to the store has failed, after 25 s, and the next may be on another node.
+If only a few nodes have the store, some draws miss them, and the coordinator gives way later: after 12 s when one of seven had it.
+A query that nobody reads goes to one of the three reapers. If none of those has the store, it passes among them until one has, or until somebody reads it through a node that has.

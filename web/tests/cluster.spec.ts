@@ -187,7 +187,8 @@ test("a recording is linked, and running queries show their graph or their epoch
   });
 
   // The answer is larger than a coordinator will hold, so while the store stalls the query stays at
-  // work for as long as the test likes. All that it needs to read must have been cached.
+  // work. All that it needs to read must have been cached. After 25 s another node takes it over,
+  // which may not know of the graph.
   const progress = region(page, "Progress");
   const askAgain = async () => {
     await button(page, "Edit").click();

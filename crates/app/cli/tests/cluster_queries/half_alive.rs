@@ -102,6 +102,9 @@ async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {
 /// Returns its ID and that answer.
 async fn query_that_waits_for(site: &Site, gateways: &[&str]) -> (String, String) {
     let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
+    // A node remembers a graph, but not that there is none. Without one, node-0 could begin only if
+    // some summary had happened to be made there.
+    site.ok(&format!("link {recording} --policy {}", query.policy), "").await;
     for client in [site.through(1), site.through(0)] {
         ended(&client, &client.submit(&recording, &query).await.unwrap().id).await;
     }
