@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, lazy};
 use moka::future::Cache;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::state::{Folder, Seen, Stage};
 use crate::uploading::Contents;
@@ -103,17 +103,19 @@ impl Catalog {
     ) -> Result<Option<bool>, Error> {
         let by_witness = async {
             sleep_until(began + STORE_ALONE_FOR).await;
-            self.has_lost_no_label().await
+            // A mark goes unsigned if it comes before the watches are ready, or if etcd stalls.
+            while !self.has_lost_no_label().await {
+                sleep(STORE_ALONE_FOR).await;
+            }
         };
         let first = async {
             tokio::select! {
                 biased;
-                Some(answer) = by_store => Ok(Some(answer)),
-                true = by_witness => Ok(None),
-                else => Err(Error::Unconfirmed),
+                Some(answer) = by_store => Some(answer),
+                () = by_witness => None,
             }
         };
-        timeout(patience, first).await.unwrap_or(Err(Error::Unconfirmed))
+        timeout(patience, first).await.map_err(|_| Error::Unconfirmed)
     }
 
     /// Says whether any claim's label differed from the store's.

@@ -6,7 +6,7 @@
 //! grow with the cluster. Any node can ask them: it writes a *mark*, and a witness whose watch has come
 //! to that with nothing lost signs it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -104,10 +104,15 @@ impl Catalog {
 
     /// A deleted claim keeps its label in the store for a while, so labels alone do not show its loss.
     async fn reconcile_deletions_and_labels(&self) -> Result<(), Error> {
-        self.reconcile_labels().await?;
         let folders = self.folders().await?.into_iter();
         let claims = folders.filter(|(_, folder)| folder.value.stage == Stage::Saved);
-        for name in self.deleted_among(claims.map(|(name, _)| name).collect()).await? {
+        let claims = BTreeSet::from_iter(claims.map(|(name, _)| name));
+        // The watch sees every later claim from its beginning.
+        if claims.is_empty() {
+            return Ok(());
+        }
+        self.reconcile_labels().await?;
+        for name in self.deleted_among(claims).await? {
             self.reconcile(name).await?;
         }
         Ok(())

@@ -287,6 +287,7 @@ impl Scene {
             settings.limits.client_timeout_seconds = 86_400;
         });
         let site = site.await;
+        site.await_witness().await;
         let (original, copy) = (site.record_echo(2100).await.parse().unwrap(), InMemory::new());
         site.client.download(original, &copy, &|_, _| ()).await.unwrap();
         site.ok(&format!("recordings delete {original}"), "").await;

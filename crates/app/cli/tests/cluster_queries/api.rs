@@ -166,6 +166,7 @@ async fn a_user_has_a_share_and_may_cancel(site: &Site, recording: &str) {
     for client in &bob {
         ended(client, &client.submit(recording, &large).await.unwrap().id).await;
     }
+    site.await_witness().await;
     site.on(GATEWAYS, TestCluster::pause);
     let keys: Vec<String> = (0..8).map(|key| key.to_string()).collect();
     let submit = |place: usize| ann[place % 2].submit_once(recording, &large, &keys[place]);

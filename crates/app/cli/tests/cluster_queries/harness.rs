@@ -93,6 +93,19 @@ impl Site {
         block_in_place(|| names.iter().for_each(|name| act(&self.cluster, name).unwrap()));
     }
 
+    /// Waits until some node vouches for etcd, so that readers no longer need the store.
+    pub(crate) async fn await_witness(&self) {
+        let (mark, unsigned) = ("/contrail/catalog/watch-marks/test", "asked");
+        let ask = || {
+            let is_signed = self.cluster.etcd_get(mark).unwrap().is_some_and(|it| it != unsigned);
+            self.cluster.etcd_put(mark, unsigned).unwrap();
+            is_signed
+        };
+        // The calls block, and refuse to run on a runtime's thread.
+        let is_signed = || std::thread::scope(|scope| scope.spawn(ask).join().unwrap());
+        eventually("a node vouches for etcd", async || block_in_place(is_signed)).await;
+    }
+
     pub(crate) async fn record(&self, elf: &[u8], traffic: &mut dyn Traffic, every: u64) -> String {
         let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
         let (options, mut carry_on) =

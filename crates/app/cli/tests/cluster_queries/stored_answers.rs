@@ -289,6 +289,7 @@ async fn revoking_a_token_ends_its_queries_and_no_others() {
     let recording = site.record_echo(ECHOES).await;
     ended(&site.client, &site.client.submit(&recording, &query).await.unwrap().id).await;
     let [leaked, sound] = [site.token_for("ann").await, site.token_for("ann").await];
+    site.await_witness().await;
     // No answer can be stored now, so both queries keep running.
     site.on(GATEWAYS, TestCluster::pause);
     let stopped = site.through_as(0, &leaked.secret).submit(&recording, &query).await.unwrap().id;

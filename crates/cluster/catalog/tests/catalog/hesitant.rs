@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::fmt;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub(crate) struct Hesitant {
     /// Nor does any read of an object whose path begins with this, be it only for its size.
     pub(crate) unanswered: Mutex<Option<&'static str>>,
     pub(crate) reads_stuck: AtomicUsize,
+    /// Listings never end.
+    pub(crate) is_unlistable: AtomicBool,
     /// Removals of an object whose path has this never end.
     pub(crate) unremovable: Mutex<Option<&'static str>>,
     pub(crate) removals_stuck: Arc<AtomicUsize>,
@@ -114,6 +116,9 @@ impl ObjectStore for Hesitant {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        if self.is_unlistable.load(Ordering::Relaxed) {
+            return futures::stream::pending().boxed();
+        }
         self.objects.list(prefix).then(|object| hesitate(async { object })).boxed()
     }
 

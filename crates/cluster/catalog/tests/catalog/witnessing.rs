@@ -1,5 +1,6 @@
 //! Confirming a claim's readers while the store gives no answer.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use contrail_catalog::{Catalog, Entry, Error};
@@ -13,6 +14,8 @@ use crate::races::take_step;
 
 /// Long enough for the watch to be asked.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Only there to turn a hang into a failure.
+const LONG_PATIENCE: Duration = Duration::from_secs(120);
 const TRIES_MAX: usize = 60;
 
 /// Another node, which has not asked the store about any claim and watches nothing, and a witness.
@@ -68,6 +71,30 @@ async fn a_watch_that_begins_after_a_rollback_counts_for_nothing_until_the_store
     assert!(matches!(node.is_outdated(&shared, PATIENCE).await, Err(Error::Unconfirmed)));
     drop(outage);
     assert!(first_verdict(&node, &shared).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_that_begins_on_an_empty_catalog_needs_no_store() {
+    let fixture = Fixture::start().await;
+    fixture.store.is_unlistable.store(true, Ordering::Relaxed);
+    let (node, _watch) = watching_node(&fixture);
+    node.is_list_outdated(LONG_PATIENCE).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_asks_again_if_no_witness_has_seen_its_mark() {
+    let fixture = Fixture::start().await;
+    let entry = Sample::new(1).upload(&fixture.catalog).await.unwrap();
+    let _outage = fixture.store.barrier.write().await;
+    let late_witness = async {
+        while fixture.etcd.list("/contrail/catalog/watch-marks/").await.unwrap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        watching_node(&fixture)
+    };
+    let (verdict, _) =
+        tokio::join!(fixture.catalog.is_outdated(&entry, LONG_PATIENCE), late_witness);
+    assert!(!verdict.unwrap());
 }
 
 /// Whether the node lets the reader of `shared` in while the store is away.
