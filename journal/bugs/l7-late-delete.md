@@ -25,7 +25,8 @@ The claim is chosen before the note is read, and then only that version is chang
 
 **Tests.** `repeats.rs`; `greedy_users.rs` `nor_does_one_that_names_no_claim`.
 
-**Cost.** Up to four more requests to etcd for such a change, and up to 1,024 notes for each user. One 503 for a client that sends the same change on several lasting connections.
+**Cost.** Up to four more requests to etcd for such a change, and up to 1,024 notes for each user. A client that sends the same change on several lasting connections can get 503 on each of them.
+When a user's notes are forgotten, so can any change on an older connection ([Q227](q227-forgotten-notes.md)).
 The two times are from two nodes' clocks, which must agree to within the client's wait before its repeat. A note that etcd loses protects nothing.
 
 **Other ways.** Refusing every such request after an earlier deletion would refuse whoever uploads and deletes one run twice. Comparing the connection's age with the claim's would refuse whoever connects, uploads and then shares.

@@ -11,7 +11,7 @@
 
 use std::time::SystemTime;
 
-use contrail_etcd::{Compare, DeleteOptions, GetOptions, PutOptions, TxnOp};
+use contrail_etcd::{Compare, CompareOp, DeleteOptions, GetOptions, PutOptions, TxnOp};
 use contrail_recording::{ChunkHash, RecordingId};
 use serde::{Deserialize, Serialize};
 
@@ -99,7 +99,7 @@ impl Catalog {
         sender: Sender,
         chosen: Option<&Entry>,
     ) -> Result<Option<Served>, Error> {
-        self.limit_notes(user).await?;
+        self.limit_notes(user, sender).await?;
         for _ in 0..ATTEMPTS_MAX {
             let (last, unchanged) = self.last_served(user, key).await?;
             if let Some(rival) = last.filter(|served| sender.may_have_sent_before(served)) {
@@ -129,14 +129,38 @@ impl Catalog {
         Ok((for_any.map(|seen| seen.value), absent(key)))
     }
 
-    async fn limit_notes(&self, user: &User) -> Result<(), Error> {
+    async fn limit_notes(&self, user: &User, sender: Sender) -> Result<(), Error> {
         let notes = format!("{}/", user_key(user));
         let counting = GetOptions::new().with_prefix().with_count_only();
-        if self.etcd.range(&notes, counting).await?.count() >= NOTES_PER_USER_MAX {
-            let all = TxnOp::delete(notes, Some(DeleteOptions::new().with_prefix()));
-            self.change([], [all, put(user_key(user), &Served::now(None, None))]).await?;
+        if self.etcd.range(&notes, counting).await?.count() < NOTES_PER_USER_MAX {
+            return Ok(());
         }
-        Ok(())
+        let forget_all = |spared| {
+            let all = TxnOp::delete(&*notes, Some(DeleteOptions::new().with_prefix()));
+            [all, put(user_key(user), &Served::now(spared, None))]
+        };
+        if let Some(unchanged) = self.if_without_rival(user, sender).await?
+            && self.change([unchanged], forget_all(Some(sender))).await?
+        {
+            return Ok(());
+        }
+        self.change([], forget_all(None)).await.map(drop)
+    }
+
+    /// If no note could make any request of `sender` late, the condition that none is written meanwhile.
+    async fn if_without_rival(
+        &self,
+        user: &User,
+        sender: Sender,
+    ) -> Result<Option<Compare>, Error> {
+        let mut newest = 0;
+        for note in self.etcd.list(&user_key(user)).await? {
+            if sender.may_have_sent_before(&Seen::decode(&note)?.value) {
+                return Ok(None);
+            }
+            newest = newest.max(note.mod_revision());
+        }
+        Ok(Some(Compare::mod_revision(user_key(user), CompareOp::Less, newest + 1).with_prefix()))
     }
 }
 

@@ -110,6 +110,25 @@ async fn the_notes_of_a_user_are_limited_and_a_forgotten_one_still_counts() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn forgotten_notes_refuse_a_connection_only_if_another_has_left_one_of_them() {
+    for has_rival in [false, true] {
+        let Fixture { catalog, .. } = &Fixture::start().await;
+        let (sample, ada, kept) = (Sample::new(1), user("ada"), connect(None));
+        let first = if has_rival { connect(None) } else { kept.clone() };
+        catalog.delete(sample.id, first, &ada).await.unwrap_err();
+        for number in 0..1100 {
+            let unknown = Choice { name: Some(number.to_string()), ..kept.clone() };
+            catalog.set_readers(sample.id, unknown, &ada, Vec::new()).await.unwrap_err();
+        }
+        sample.upload(catalog).await.unwrap();
+        match catalog.delete(sample.id, kept, &ada).await {
+            Err(Error::MayBeLate) => assert!(has_rival),
+            outcome => assert!(outcome.is_ok() && !has_rival, "{outcome:?}"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_deletion_is_known_for_a_repeat_after_etcd_is_lost() {
     let fixture = Fixture::start().await;
     let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));

@@ -1,0 +1,11 @@
+# Q227. A client with one connection was refused after many changes
+
+**How it showed.** By reading the fix of [L7](l7-late-delete.md). A client that kept one connection and named no claims got 503 after 1,024 different changes, or half as many deletions.
+
+**Cause.** The note that stands for all forgotten ones made every older connection suspect, even the one that had left them all.
+
+**Fix.** That note spares the connection that fills the limit, if none of the forgotten notes could have made it late.
+
+**Test.** `repeats.rs` `forgotten_notes_refuse_a_connection_only_if_another_has_left_one_of_them`.
+
+**Cost.** One read of a user's notes when they are forgotten. A client with several lasting connections can still get 503 on each of them then.
