@@ -27,7 +27,9 @@ The recorder has no copy to mend from, so the length is stored and entered first
 `always_on.rs` `a_recorder_is_told_of_a_damaged_chunk_and_loses_nothing_that_follows`. `a_run_grows_past_a_damaged_chunk_which_is_never_served_and_can_be_mended_later` asked for the acknowledgement itself, and now asks that the length is kept.
 
 **Cost.** Each chunk is read back once, or twice if it was written in the second of a check. Each length takes four more small requests, and one for each thousand chunks: 25 at the end of a run of 100 GB. On an overloaded machine, 30 lengths in a row took 27 s where they took 23.
-A run that an older node began is read back whole, once. A recorder of 0.1.0 repeats the refused length, and so saves no later one until the chunk is mended.
+A page of that list took about 50 ms on the same machine. By that, a server that stores 100 GB in six hours waits 5 s more for each length after a day, and 50 s after ten.
+A run that an older node began is read back whole, once. A recorder of 0.1.0 repeats the refused length, and so saves no later one until the chunk is mended; a real one then went on.
+The check could hold a length back for too long at first: [Q226](q226-length-waits-for-later-chunks.md).
 
 **Limit.** Bytes that rot with no write, after they were read back, are left to the store's own checksums. Only reading the whole run for every length would show them.
 

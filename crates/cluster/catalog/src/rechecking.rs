@@ -40,7 +40,8 @@ struct Checked {
 struct Survey {
     /// The first of the writes that have not been hashed.
     unchecked: BTreeSet<Write>,
-    unchecked_count: usize,
+    /// How many of all such writes are of chunks that the manifest names.
+    named_count: usize,
     /// For each chunk that the manifest names.
     is_listed: Vec<bool>,
 }
@@ -59,8 +60,11 @@ impl Catalog {
         let hash_at = |place: usize| ChunkHash(writes[place].chunk);
         let verdicts = self.take_step(folder, None, writes.len(), hash_at).await?;
         let noted = checked.note(&writes, &verdicts);
-        // Writes since the probe are left to the next length, or a busy recorder would never get one.
-        let left = if checked.through < began { survey.unchecked_count - noted } else { 0 };
+        // Later chunks, and writes since the probe, are left to the next length, or a busy recorder
+        // would never get one.
+        let is_named = |hash: &ChunkHash| contents.chunks.place_of_hash(*hash).is_some();
+        let named_count = (0..noted).map(hash_at).filter(is_named).count();
+        let left = if checked.through < began { survey.named_count - named_count } else { 0 };
         checked.through = checked.through.min(began);
         self.store.put(&folder.checked(), encode(&checked).into()).await?;
 
@@ -68,7 +72,6 @@ impl Catalog {
             return Err(Error::DamagedRun { upload: folder, chunk: hash_at(noted) });
         }
         let damaged = checked.damaged.iter().map(|&hash| ChunkHash(hash));
-        let is_named = |hash: &ChunkHash| contents.chunks.place_of_hash(*hash).is_some();
         for chunk in damaged.filter(is_named).chain(contents.chunks_unless(survey.is_listed)) {
             if !self.can_serve(folder, chunk).await? {
                 return Err(Error::DamagedRun { upload: folder, chunk });
@@ -93,25 +96,25 @@ impl Catalog {
         contents: &Contents,
         checked_through: Write,
     ) -> Result<Survey, Error> {
-        let (mut unchecked, mut unchecked_count) = (BTreeSet::new(), 0);
+        let (mut unchecked, mut named_count) = (BTreeSet::new(), 0);
         let mut is_listed = vec![false; contents.chunks.len()];
         let mut objects = self.store.list(Some(&folder.chunks()));
         while let Some(object) = objects.try_next().await? {
             let hash = object.location.filename().and_then(|name| name.parse().ok());
             let Some(hash) = hash else { continue };
+            let write = Write::of(&object, hash);
             if let Some(place) = contents.chunks.place_of_hash(hash) {
                 is_listed[place] = true;
+                named_count += usize::from(write > checked_through);
             }
-            let write = Write::of(&object, hash);
             if write > checked_through {
-                unchecked_count += 1;
                 unchecked.insert(write);
             }
             if unchecked.len() > WRITES_PER_STEP_MAX {
                 unchecked.pop_last();
             }
         }
-        Ok(Survey { unchecked, unchecked_count, is_listed })
+        Ok(Survey { unchecked, named_count, is_listed })
     }
 }
 

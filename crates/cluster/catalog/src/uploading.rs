@@ -165,13 +165,17 @@ impl Catalog {
         let admit_and_save = async {
             let folder = self.admit(upload, user).await?;
             self.check_room_for_manifest(user, (upload, &folder), &contents).await?;
+            // To save a final manifest again hashes all of its chunks anyway.
+            let has_ended = folder.recording == Some(contents.id) && folder.ends_at(contents.id);
             if folder.stage != Stage::Saved || folder.can_grow() {
                 let purpose = Purpose::Upload { owner: folder.label.owner };
                 self.admit_write(&purpose, contents.manifest.stored().len() as u64).await?;
             }
             let entry = self.save(upload, user, &contents).await?;
-            let soundness =
-                if folder.has_grown { self.recheck(upload, &contents).await } else { Ok(()) };
+            let soundness = match folder.has_grown && !has_ended {
+                true => self.recheck(upload, &contents).await,
+                false => Ok(()),
+            };
             Ok((entry, soundness))
         };
         let (entry, soundness) = match admit_and_save.await {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use contrail_catalog::{Catalog, Entry, Error, Shelf, UploadId};
+use contrail_recording::ChunkHash;
 use contrail_store::ChunkCache;
 use object_store::ObjectStoreExt;
 
@@ -199,4 +200,34 @@ async fn a_run_reads_no_old_chunk_again_and_a_long_check_takes_many_steps() {
     for (hash, _) in lengths[1].chunks.iter().filter(|chunk| !lengths[0].chunks.contains(chunk)) {
         assert!(!paths_read.iter().any(|path| path.as_ref().ends_with(&hash.name())), "{hash}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_length_does_not_wait_for_later_chunks_that_come_faster_than_they_are_checked() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let catalog = &fixture.catalog.clone().with_check_step(Duration::ZERO);
+    let upload = lengths[0].begin_run(catalog).await;
+    let mut outcome = extend(catalog, upload, &lengths[..2]).await;
+    for step in 1..lengths[1].chunks.len() {
+        for part in 0..2 {
+            let chunk = format!("{step}.{part}");
+            let hash = ChunkHash::of(chunk.as_bytes());
+            catalog.put_chunk(upload, &user("ada"), hash, chunk.into()).await.unwrap();
+        }
+        outcome = lengths[1].finish(catalog, upload).await;
+    }
+    outcome.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_run_is_checked_whole_at_most_once() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 1));
+    let catalog = &fixture.catalog.clone().with_check_step(Duration::ZERO);
+    let upload = lengths[0].begin_run(catalog).await;
+    let mut outcome = extend(catalog, upload, &lengths).await;
+    for _ in &lengths[1].chunks {
+        assert!(matches!(outcome, Err(Error::Checking { .. })), "{outcome:?}");
+        outcome = lengths[1].finish(catalog, upload).await;
+    }
+    outcome.unwrap();
 }
