@@ -56,6 +56,8 @@ fn run(command: commands::Command) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Runtime::new().context("cannot start threads")?;
     let outcome = runtime.block_on(command.run());
     // A failed command may leave blocking work behind, and the user should not wait for that.
-    runtime.shutdown_background();
+    // Nor is the runtime shut down in the background: that detaches its threads just as they end,
+    // and glibc's `pthread_detach` can then read a stack that has been unmapped.
+    std::mem::forget(runtime);
     outcome
 }

@@ -122,6 +122,15 @@ fn a_shell_learns_the_commands() {
     assert_eq!(Folder::new().ok(script), "sources\n");
 }
 
+/// In glibc, to detach a thread just as it ends can crash. Here every detaching does.
+#[test]
+fn a_command_that_has_done_its_work_detaches_no_thread() {
+    let folder = Folder::new();
+    folder.write("trap.c", "int pthread_detach(unsigned long thread) { __builtin_trap(); }");
+    folder.ok("cc -shared -fPIC trap.c -o trap.so");
+    folder.ok("LD_PRELOAD=./trap.so contrail completions bash");
+}
+
 #[test]
 fn an_empty_variable_is_as_good_as_none() {
     let folder = Folder::with_recording();

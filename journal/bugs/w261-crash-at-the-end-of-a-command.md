@@ -1,0 +1,12 @@
+# W261. A command could crash after it had done its work
+
+**How it showed.** Once, on a very busy machine, a command in the test `stores::ceph` ended with a segmentation fault. The kernel's log put it on the main thread, in `pthread_detach`.
+
+**Cause.** Every command ended with tokio's `shutdown_background`, which tells the runtime's threads to end and then detaches them. glibc marks a thread as detached, and then reads its descriptor once more.
+If the thread ends in between, and so do enough others to overflow the cache of stacks, that memory is gone. It takes about twenty threads, and so as many cores.
+
+**Fix.** The runtime is left as it is until the process exits. The old call waited for nothing either.
+
+**Test.** `a_command_that_has_done_its_work_detaches_no_thread`, which makes every detaching crash. The race itself was not reproduced.
+
+**Cost.** None.
