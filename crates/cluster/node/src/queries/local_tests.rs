@@ -11,6 +11,7 @@ use contrail_recording::{Message, Options, RecordingId, record_in_memory};
 use contrail_testkit::echo_elf;
 use futures::future::join_all;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tokio::task::block_in_place;
 
 use super::LocalQueries;
@@ -59,7 +60,10 @@ fn machine() -> (Arc<LocalQueries>, Engine, RecordingId) {
     let record = || record_in_memory(&echo_elf(8), [message], &Options::default());
     let recording = block_in_place(record).unwrap();
     let id = recording.id();
-    let engine = Engine::local(config(), recording, Some(Arc::new(InMemory::new()))).unwrap();
+    // While one request waits for the store, the next looks for its key.
+    let pace = ThrottleConfig { wait_get_per_call: POLL_PAUSE, ..ThrottleConfig::default() };
+    let store = Arc::new(ThrottledStore::new(InMemory::new(), pace));
+    let engine = Engine::local(config(), recording, Some(store)).unwrap();
     (Arc::new(LocalQueries::new(engine.clone(), "ann", u64::MAX).unwrap()), engine, id)
 }
 
