@@ -9,4 +9,7 @@ If the thread ends in between, and so do enough others to overflow the cache of 
 
 **Test.** `a_command_that_has_done_its_work_detaches_no_thread`, which makes every detaching crash. The race itself was not reproduced.
 
-**Cost.** None.
+**What it broke at first.** The old call began to drop the runtime's tasks, and `contrail ui` relied on that. Stopped while a query ran, it now left its folder of answers behind, eight times of eight.
+The server deletes that folder itself (`a_server_that_is_stopped_while_a_query_runs_leaves_no_answers`).
+
+**Cost.** No task is dropped at the end, so a command must clean up before it returns.

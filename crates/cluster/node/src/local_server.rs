@@ -131,6 +131,8 @@ impl LocalServer {
         let client_timeout = self.service.quotas.client_timeout;
         crate::http::serve(self.listener, None, router, client_timeout, stop).await;
         self.service.engine.clone().shut_down().await;
+        // A query that still runs keeps the folder from being dropped before the process exits.
+        _ = tokio::fs::remove_dir_all(self.service.queries.folder()).await;
     }
 }
 
@@ -295,7 +297,30 @@ impl Service for LocalService {
 
 #[cfg(test)]
 mod tests {
+    use contrail_recording::{Options, record_in_memory};
+    use contrail_testkit::echo_elf;
+    use tokio::task::block_in_place;
+
     use super::*;
+    use crate::queries::late_link_tests::config;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_server_that_is_stopped_while_a_query_runs_leaves_no_answers() {
+        let record = || record_in_memory(&echo_elf(8), [], &Options::default());
+        let machine = Machine {
+            recording: block_in_place(record).unwrap(),
+            name: "echo".into(),
+            config: config(),
+            graph_store: None,
+            answer_bytes_max: u64::MAX,
+        };
+        let server = LocalServer::listen(machine, 0).await.unwrap();
+        let (held_by_a_query, stop) = (server.service.queries.clone(), CancellationToken::new());
+        std::fs::write(held_by_a_query.folder().join("answer"), "rows").unwrap();
+        stop.cancel();
+        server.serve(stop).await;
+        assert!(!held_by_a_query.folder().exists(), "the answers are left behind");
+    }
 
     fn admits(host: &str, origin: Option<&str>) -> bool {
         let mut headers = HeaderMap::from_iter([(header::HOST, host.parse().unwrap())]);

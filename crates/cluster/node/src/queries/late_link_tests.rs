@@ -59,7 +59,7 @@ fn a_request_that_joins_a_link_in_its_last_moment_gets_a_graph() {
     });
 }
 
-pub(super) fn config() -> Config {
+pub(crate) fn config() -> Config {
     Config {
         cores: 1,
         memory_bytes: 1 << 40,

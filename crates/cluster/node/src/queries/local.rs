@@ -2,6 +2,7 @@
 //! a temporary folder, for as long as the process lives.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -49,7 +50,7 @@ pub(crate) struct LocalQueries {
     /// Held from the last look for an idempotency key until its query is listed.
     listing: tokio::sync::Mutex<()>,
     store: Arc<dyn ObjectStore>,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 struct Entry {
@@ -77,12 +78,17 @@ impl LocalQueries {
         name: &'static str,
         answer_bytes_max: u64,
     ) -> anyhow::Result<LocalQueries> {
-        let _folder = tempfile::Builder::new()
+        let folder = tempfile::Builder::new()
             .prefix("contrail-answers-")
             .tempdir_in(contrail_engine::temporary_folder())?;
-        let store = Arc::new(LocalFileSystem::new_with_prefix(&_folder)?);
+        let store = Arc::new(LocalFileSystem::new_with_prefix(&folder)?);
         let (entries, listing) = Default::default();
-        Ok(LocalQueries { engine, name, answer_bytes_max, entries, listing, store, _folder })
+        Ok(LocalQueries { engine, name, answer_bytes_max, entries, listing, store, folder })
+    }
+
+    /// Where the answers are.
+    pub(crate) fn folder(&self) -> &Path {
+        self.folder.path()
     }
 
     pub(crate) async fn submit(

@@ -15,7 +15,7 @@ mod door_load_tests;
 mod failures;
 mod key_checks;
 #[cfg(test)]
-mod late_link_tests;
+pub(crate) mod late_link_tests;
 mod leases;
 mod links;
 mod local;
