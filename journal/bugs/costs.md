@@ -2,29 +2,33 @@
 
 For the first part, `0bf8981` and the mended program ran in turn, three times each, as release builds on a quiet virtual machine with 32 cores (AMD EPYC).
 A cell has the median of the three runs, and their range. **Bold** is a median that is worse than all three runs of `0bf8981`.
-The runs are short, so a difference of a tenth says little. Fixes that came after the commits below were not timed. Among them are the tails of W160 and L165, the votes of L41, the watch of S111 and
-the places of O125. Each bug's own file says what its fix costs in requests, memory and formats.
+The runs are short, so a difference of a tenth says little. Each table names the commit that it timed. Each bug's own file says what its fix costs in requests, memory and formats.
 
 ## Below overload
 
-The main job's headline stayed within the old range. Cold queries, the slowest linked queries and small uploads take longer.
+The main job stayed within the old range, and small uploads take longer. So did cold queries and the slowest linked queries, when they were last timed.
 
     same="--keep kept --seed 70105 --oracle-up-to 1 --cold-checks-for 2 --timeout 30"
     contrail-bench mix $same --instructions 1.5e9 --queries 54 --rate 90 --fault-every 20
 
-| seconds | `0bf8981` | `0d41cd0b` |
+| seconds | `0bf8981` | `4f5adce` |
 |---|---|---|
-| narrow (33), median | 0.109 (0.100 to 0.120) | 0.119 (0.109 to 0.123) |
-| narrow, p99, which is the longest | 5.2 (4.5 to 8.3) | 6.4 (5.4 to 7.5) |
-| narrow, core-seconds a query | 4.7 (3.6 to 5.1) | **5.6** (5.1 to 5.8) |
-| window (6), median | 0.12 (0.11 to 0.19) | 0.16 (0.12 to 0.17) |
-| channel (3), median | 3.3 (3.2 to 4.5) | **4.7** (4.3 to 4.8) |
-| all-to-all (1) | 4.0 (2.4 to 4.0) | **4.0** (3.6 to 4.2) |
-| `index` (11), median | 1.4 (0.8 to 2.9) | 1.3 (1.3 to 1.6) |
-| all 54, core-seconds a query | 10.0 (9.7 to 11.5) | 10.9 (10.5 to 10.9) |
+| narrow (33), median | 0.111 (0.102 to 0.138) | 0.120 (0.112 to 0.176) |
+| narrow, p99, which is the longest | 6.4 (4.5 to 6.8) | 6.5 (6.4 to 7.7) |
+| narrow, core-seconds a query | 5.4 (4.5 to 6.4) | 5.5 (5.2 to 5.5) |
+| window (6), median | 0.17 (0.12 to 0.33) | 0.18 (0.11 to 0.99) |
+| channel (3), median | 3.7 (3.2 to 4.4) | 3.5 (3.3 to 4.5) |
+| all-to-all (1) | 3.7 (3.6 to 3.8) | 3.7 (3.6 to 3.9) |
+| `index` (11), median | 1.4 (1.3 to 2.1) | 1.3 (1.2 to 1.4) |
+| all 54, core-seconds a query | 11.2 (10.0 to 12.8) | 10.9 (10.2 to 12.2) |
 | refused; failed | 0; 0 | 0; 0 |
+| a new cluster's first upload, 4 MiB | 0.19 (0.18 to 0.20) | **0.33** (0.32 to 0.35) |
+| its third | 0.17 (0.16 to 0.17) | **0.26** (0.24 to 0.28) |
 
-Each run met two faults. Then, on a new cluster:
+Each run met two faults. Other work on the host disturbed the third run of both, so the old range is wide. Two earlier comparisons, at `0d41cd0b` and `29b32bb`, had channel queries at 4.7 and 4.2 s against 3.3 and 3.2,
+and the narrow median a tenth longer.
+
+The following was timed only at `0d41cd0b`, on a new cluster. The tails of W160 and L165, the votes of L41, the checks of L9 and the watch of S111 came later.
 
     contrail generate routing --instructions 1e10 --seed 9 --out large
     contrail generate routing --instructions 1e8 --seed 1 --out small-1      # and seeds 2 and 3
@@ -65,7 +69,7 @@ No answer was wrong, and every accepted query ended.
 | case | full load a second, `0bf8981` | `323683ba` | at three times that, `0bf8981` | `323683ba` | in a burst, `0bf8981` | `323683ba` | verdict |
 |---|---|---|---|---|---|---|---|
 | `tiny` | 143 to 167 | **83 to 105** | about 37 | 1.15 (1.7) | about 300 | 1.3 (2.1), within 0.3 s | holds |
-| `cold` | 1.3 | 1.6 to 1.7 | 2.0 | 0.9 (1.5) | 1.4 | **1.4** (1.75) | missed from the send, by 0.18 s (O140) |
+| `cold` | 1.3 | 1.6 to 1.7 | 2.0 | 0.9 (1.5) | 1.4 | **1.4** (1.75) | missed from the send, by 0.18 s, little of it at the door (O2) |
 | `mix`, tiny ones | 17 in all | **7.4 to 8.6** | 2.1, within 0.1 s | **4.6** (4.7): 0.04 s became 0.17 | 69 | **18** (22) | missed (O140) |
 | `mix`, wide ones | | | 9.1 | **1.6** (1.6) | 16 | **2.5** (2.6) | missed (O2) |
 | `dear` | 0.8 | 0.4 to 0.9 | 4.4 | **1.85** (2.3) | 2.5 | **1.4** (2.2) | missed (O2) |
