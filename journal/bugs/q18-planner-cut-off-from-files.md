@@ -32,11 +32,30 @@ The last row has no test of its own: scripted cases did not tell it apart, and i
 
 **Cost.** Only where summaries do not fit. A query may wait for one of its own class that came up to a minute later (but see [Q255](q255-a-query-waits-for-cancelled-ones.md)), and cores idle for longer while a planner stands in line. Orders and reports have new fields.
 
-**Still open.** About one seed in 1,500, such as 131003382, 131004991, 141000030 and 141000212, takes 900 to 1,200 s. The last two missed the deadline before as well. Their checkpoints are so far apart that each epoch begins with seconds of plain replay, and one roomful is all that can be under way.
-So a pass moves by one roomful in that time, however many cores are idle. A replay that comes up to its span and waits there for room would mend that. It needs a new state in workers and executors, and was not tried.
-`room.rs` `nor_if_checkpoints_are_far_apart_too` is expected to fail.
+**Still open.** About one seed in 1,500 takes 900 to 1,300 s. Nothing stands still in them, and they are of two kinds.
+
+- *Checkpoints are far apart* (131003382, 131004991, 141000030, 141000212). Each epoch begins with seconds of plain replay, and one roomful is all that can be under way.
+  So a pass moves by one roomful in that time, however many cores are idle. A replay that comes up to its span and waits there for room could help these.
+- *One core does all the replays* (130002452, 150003765, 150005113, 150007032). It is hardly ever idle, so no waiting replay could help. In 150005113 the queries share two replays of the run, which is the least for two passes,
+  in 532 epochs that each fill the room. Those take 427 s. The 4,300 tasks of the passes take 655 s more, since the storm charges each up to 0.3 s however little it crosses.
+  No order of that work meets the deadline. It would take fewer tasks for each epoch, such as one that launches, carries and writes rows.
+
+Neither the waiting replay nor such a task was built: each changes the executors, and neither would end all these seeds.
+`room.rs` `nor_if_checkpoints_are_far_apart_too` and `nor_if_a_lone_core_has_a_few_tasks_for_each_of_hundreds_of_epochs` are expected to fail.
 
 **Attempts that failed.** Longer epochs on fewer cores ended one of three such seeds. Letting a place on the disk count only against later jobs ended 94000332, but 31001303 and 9500123 then missed the deadline.
 An epoch's least length shrinks as the series looks more expensive, and short epochs make it look so. Leaving their sealing out of that measure ended three of five open seeds in 320 to 600 s, but only by making summaries
 of twice the room. The storm allows that and a disk does not, so it was not kept. Rounding such epochs up to an even part of the room ended one of the five.
 One seed says little of a change, since its faults are drawn as the run goes.
+
+Traces of those seeds show some waste that is left, and a change was tried for each.
+
+| waste | change |
+|---|---|
+| The forward pass prunes a repeated epoch again, and so seems to go backward for a moment. That breaks up its convoy. | A convoy goes by the direction of the whole pass. |
+| The backward pass starts forward launches whose summaries are evicted before they run. | They wait for the forward pass. |
+| The backward pass leaves a frontier only where a task ended. A repeated epoch that ends elsewhere needs the next one too, which evicts it. | Repeated epochs end at those frontiers. |
+| An epoch of just over half the room leaves the rest unused. | Epochs fill an even part of the room, and the measured cost does not shorten them. |
+
+To keep each seed's faults the same, the changes were switched on at the calm. Together they ended three of seven failing seeds, in 682 to 885 s. The other four took 913 to 1,265 s, and three of four heavy seeds that pass got up to 16% slower. So they were not kept.
+One task for each epoch of the backward pass, which leaves a frontier at every cut, took 130002452 from 905 to 634 s, but 150005113 from 1,080 to 1,454 s.

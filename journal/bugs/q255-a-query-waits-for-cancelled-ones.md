@@ -13,7 +13,16 @@ It lives on as `nor_if_the_first_query_sinks_while_the_stream_flows`.
 
 **Cost.** After one cancellation or takeover, the earlier queries of that series may repeat replays that they could have shared.
 
-**What stays.** A query still waits for later ones that are not cancelled, and may sink meanwhile. One that has sunk, for whatever reason, has a tenth of its pace
-while better ones keep coming ([Q250](q250-later-queries-keep-the-room.md)).
+**Still open.** A query still waits for later ones that are not cancelled, and may sink meanwhile. Its many restores can make it sink even alone. It then gets on while better ones keep coming, whoever asks them, but slowly.
+One that takes 124 s alone takes this long beside another user's query every 3 s:
+
+| the later queries | seconds | why |
+|---|---|---|
+| ask the same | 1,319 | They have not sunk yet, and leave it one epoch in 10 s ([Q250](q250-later-queries-keep-the-room.md)). |
+| ask about less of the run | 2,685 | The same. |
+| are narrow, under another policy | 10,971 | It has the floor's 7% of the time, and an eighth of the room, so it restores eight times as often. |
+
+`room.rs` `another_users_stream_leaves_a_query_that_does_not_fit_a_third_of_its_pace` is expected to fail in all three. A fix would have users take turns with the whole room, as the floor has them do with memory.
 
 **Attempts that failed.** Not counting the stragglers' replays against the leader kept its level, but it still lost the minute: the query of 23 s took 79 s.
+Ranking a later query no better than an earlier one of its series that is no longer brought the first row to 121 s. It did nothing for the other two, so any user could get around it, and it was not kept.

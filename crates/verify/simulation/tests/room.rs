@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use contrail_query::Policy;
-use contrail_scheduler::{Limits, NodeId};
+use contrail_scheduler::{Limits, NodeId, UserId};
 use contrail_simulation::{
     Cluster, Question, Shape, Strategy, Subject, Tally, beside_link, cramped, cramped_storm,
     run_seeds,
@@ -88,6 +88,12 @@ fn nor_if_checkpoints_are_far_apart_too() {
     open_bug("Q18", "has not ended within 900s", || _ = cramped_storm(131_003_382));
 }
 
+/// The run is replayed only twice for all the queries, and the core is hardly ever idle.
+#[test]
+fn nor_if_a_lone_core_has_a_few_tasks_for_each_of_hundreds_of_epochs() {
+    open_bug("Q18", "has not ended within 900s", || _ = cramped_storm(150_005_113));
+}
+
 /// Room for a fiftieth of the run, on a node where each replay takes `restore` however short it is.
 fn lone_node(seed: u64, cores: u32, restore: Duration) -> (Cluster, NodeId, Question) {
     let mut cluster = Cluster::new(seed);
@@ -115,14 +121,23 @@ fn queries_that_are_a_few_epochs_apart_share_their_replays() {
     assert!(three < alone * 3 / 2, "three take {three} replays, and one {alone}");
 }
 
-/// From `calm` on a query comes every 3 s, and is cancelled when the next comes.
 fn assert_outlasts_a_stream(setting: (Cluster, NodeId, Question), calm: Duration, limit: Duration) {
+    assert_outlasts_a_stream_of(&setting.2.clone(), setting, calm, limit);
+}
+
+/// From `calm` on `repeated` is asked every 3 s, and is cancelled when it is asked again.
+fn assert_outlasts_a_stream_of(
+    repeated: &Question,
+    setting: (Cluster, NodeId, Question),
+    calm: Duration,
+    limit: Duration,
+) {
     let (mut cluster, node, question) = setting;
     let (first, mut later) = (cluster.submit(node, &question), None);
     cluster.run_for(calm);
     while !cluster.run_until(Duration::from_secs(3), |cluster| cluster.ending(first).is_some()) {
         assert!(cluster.now() < limit, "the first query has not ended");
-        let earlier = later.replace(cluster.submit(node, &question));
+        let earlier = later.replace(cluster.submit(node, repeated));
         earlier.into_iter().for_each(|query| cluster.cancel(query));
     }
     assert!(cluster.wait(first).is_some());
@@ -150,4 +165,23 @@ fn nor_does_such_a_stream_keep_all_the_room() {
 fn nor_if_the_first_query_sinks_while_the_stream_flows() {
     let setting = lone_node(0, 1, Duration::from_millis(800));
     assert_outlasts_a_stream(setting, Duration::ZERO, 2 * DEADLINE);
+}
+
+/// The stream asks the same, about less of the run, or under another policy. Half of the node would double the wait.
+#[test]
+fn another_users_stream_leaves_a_query_that_does_not_fit_a_third_of_its_pace() {
+    let setting = || lone_node(0, 1, Duration::from_millis(800));
+    let (mut cluster, node, question) = setting();
+    let first = cluster.submit(node, &question);
+    cluster.await_endings(DEADLINE);
+    let limit = 3 * cluster.wait(first).unwrap();
+
+    let (subject, parts) = (&question.subject, [[0.0, 0.1], [0.8, 0.9]]);
+    let shorter = subject.question_between(parts, Policy::Data, Strategy::PruneThenForward);
+    let copies = subject.whole_question(Policy::Copy, Strategy::Backward);
+    for mut later in [question.clone(), shorter.unwrap(), copies] {
+        later.job.user = UserId(1);
+        let stream = || assert_outlasts_a_stream_of(&later, setting(), Duration::ZERO, limit);
+        open_bug("Q255", "the first query has not ended", stream);
+    }
 }

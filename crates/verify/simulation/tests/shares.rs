@@ -177,6 +177,22 @@ fn an_endless_task_that_needs_much_memory_does_not_keep_its_core_from_narrow_que
     });
 }
 
+/// Each takes up to 3 s alone, and two are asked at a time.
+#[test]
+fn no_narrow_query_waits_for_a_task_that_needs_much_memory() {
+    let [beside_small, beside_large] = [0, 50].map(|percent| {
+        let (mut cluster, endless, mut others) = beside_a_long_task(0, u32::MAX, percent);
+        cluster.tally = Tally::default();
+        keep_asking(&mut cluster, &mut others, DEADLINE, |_| false);
+        cluster.cancel(endless);
+        cluster.finish(DEADLINE).longest("from submission to the answer").unwrap()
+    });
+    assert!(beside_small <= seconds(10), "one took {beside_small:?}");
+    open_bug("Q350", "one took", || {
+        assert!(beside_large <= seconds(10), "one took {beside_large:?}")
+    });
+}
+
 #[test]
 fn an_endless_task_does_not_keep_the_floor_from_a_link() {
     check(2, |seed| {
