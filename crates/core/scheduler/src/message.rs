@@ -176,6 +176,8 @@ pub(crate) struct Capacity {
     pub(crate) room: Room,
     /// The most that one task can reserve.
     pub(crate) task_memory_bytes: u64,
+    /// The most that one job may keep in files other than summaries.
+    pub(crate) scratch_bytes: u64,
     /// False while the worker cannot read the store.
     pub(crate) reaches_store: bool,
     /// Its executors freeze or crash, even without a guest.

@@ -1,6 +1,9 @@
 //! What becomes of a message.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use contrail_scheduler::NodeId;
 use rand::{Rng, rngs::StdRng};
@@ -13,6 +16,10 @@ pub(crate) struct Network {
     /// How long a link takes over each message of its bulk lane, and when it is free again.
     pub(crate) bulk_pace: Duration,
     bulk_free_at: BTreeMap<(NodeId, NodeId), Duration>,
+    /// How long a node takes to send a file. It sends one at a time, whoever asks.
+    pub(crate) sending_pace: Duration,
+    /// Time is cut into turns of that length. These are the ones that each holder has given away.
+    turns_taken: BTreeSet<(NodeId, u128)>,
 }
 
 /// The chances of small misfortunes. The default has none.
@@ -50,6 +57,25 @@ impl Network {
 
     pub(crate) fn heal(&mut self) {
         *self = Network::default();
+    }
+
+    /// How long a reader that asks `holder` at `now` waits for its file. If that would be longer than
+    /// its `patience`, it takes no turn.
+    pub(crate) fn await_turn(
+        &mut self,
+        holder: NodeId,
+        now: Duration,
+        patience: Duration,
+    ) -> Duration {
+        if self.sending_pace.is_zero() {
+            return Duration::ZERO;
+        }
+        let (mut turn, mut wait) =
+            (now.as_nanos() / self.sending_pace.as_nanos(), self.sending_pace);
+        while wait < patience && !self.turns_taken.insert((holder, turn)) {
+            (turn, wait) = (turn + 1, wait + self.sending_pace);
+        }
+        wait
     }
 
     /// How long each copy of a message takes to arrive.

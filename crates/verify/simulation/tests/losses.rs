@@ -9,7 +9,7 @@ use std::{
 
 use contrail_machine::InstructionCount;
 use contrail_query::Policy;
-use contrail_scheduler::{Event, Limits, LinkOutcome, NodeId, TICK};
+use contrail_scheduler::{Event, Failure, Limits, LinkOutcome, NodeId, TICK};
 use contrail_simulation::{
     Cluster, Cut, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm, run_seeds, storm,
 };
@@ -121,6 +121,57 @@ fn work_that_is_too_large_for_one_node_goes_to_the_others() {
     });
 }
 
+/// Five nodes let a job keep a hundred bytes in files, and the last lets it keep `last_bytes`.
+fn with_small_disks(seed: u64, last_bytes: u64) -> (Cluster, Vec<NodeId>, Question) {
+    let mut cluster = Cluster::new(seed);
+    cluster.sizes = Sizes { inline_bytes_max: 7, ..Sizes::default() };
+    let node = |scratch_bytes| Limits { scratch_bytes, ..Limits::new(1, 800, u64::MAX) };
+    let nodes = cluster.start([100, 100, 100, 100, 100, last_bytes].map(node));
+    let question = question(&Subject::new(&mut cluster.random, 2000, Some(24)), seed);
+    (cluster, nodes, question)
+}
+
+#[test]
+fn work_whose_files_fit_on_only_one_disk_goes_there() {
+    check(24, |seed| {
+        let (mut cluster, nodes, question) = with_small_disks(seed, GIB);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.link(nodes[0], &question, u64::MAX);
+        assert_is_linked(&mut cluster, &question);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn the_files_of_a_task_that_has_failed_are_deleted() {
+    check(6, |seed| {
+        let (mut cluster, nodes, question) = with_small_disks(seed, GIB);
+        cluster.pace.step = Duration::from_secs(1);
+        cluster.link(nodes[0], &question, u64::MAX);
+        let is_overfull = |cluster: &Cluster| {
+            nodes[..5].iter().any(|&node| cluster.load(node).scratch_bytes > 100)
+        };
+        assert!(cluster.run_until(DEADLINE, is_overfull));
+        let are_gone = cluster.run_until(Duration::from_secs(3), |cluster| !is_overfull(cluster));
+        assert!(are_gone && cluster.is_linking(), "they stay until the link ends");
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_link_whose_files_fit_on_no_disk_fails_soon() {
+    check(6, |seed| {
+        let (mut cluster, nodes, question) = with_small_disks(seed, 100);
+        cluster.link(nodes[0], &question, u64::MAX);
+        assert!(cluster.run_until(Duration::from_secs(10), |cluster| !cluster.is_linking()));
+        let is_over_budget = |(.., event): &(_, _, Event)| {
+            matches!(event, Event::Failed { failure: Failure::OverBudget(_) })
+        };
+        assert!(cluster.decisions.iter().any(is_over_budget));
+        cluster.finish(DEADLINE)
+    });
+}
+
 #[test]
 fn a_graph_is_not_too_large_because_the_only_large_node_is_away_for_a_moment() {
     check(24, |seed| {
@@ -213,6 +264,22 @@ fn a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans
         });
         let lost = BTreeSet::from_iter(lost);
         assert!(lost.len() <= 2, "{} workers were given up", lost.len());
+        cluster.finish(DEADLINE)
+    });
+}
+
+/// The link's tasks ask a few nodes for more than those can send before the readers give up.
+#[test]
+fn holders_that_cannot_serve_all_their_readers_cost_at_most_two_workers() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 25, 4);
+        cluster.sizes = SMALL_FILES;
+        cluster.limit_bandwidth(Duration::from_millis([600, 2000][seed as usize % 2]));
+        let question = question(&Subject::new(&mut cluster.random, 2000, Some(100)), seed);
+        cluster.link(nodes[0], &question, u64::MAX);
+        assert_is_linked(&mut cluster, &question);
+        assert!(cluster.tally.count("fetches that timed out") > 0, "no holder was too busy");
+        assert!(workers_lost(&cluster) <= 2, "{} workers were given up", workers_lost(&cluster));
         cluster.finish(DEADLINE)
     });
 }

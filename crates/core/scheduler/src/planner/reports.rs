@@ -245,7 +245,11 @@ impl Planner {
                     Ok(())
                 }
                 Ok(()) => job.dataflow.finish((id, cpu), results, &mut self.workers),
-                Err(error) => job.dataflow.fail((id, worker), error, memory, &mut self.workers),
+                Err(error) => {
+                    let files = results.iter().filter_map(Output::stored);
+                    files.for_each(|file| self.workers.delete(&Blob::Stored(file)));
+                    job.dataflow.fail((id, worker), error, memory, &mut self.workers)
+                }
             };
             if let Err(failure) = verdict {
                 self.fail_job(job_id, failure, outcome == Err(TaskError::OutOfMemory));

@@ -56,6 +56,11 @@ impl Attempt {
     pub(super) fn new(worker: NodeId, failure: &Failure) -> Attempt {
         Attempt { worker, kind: discriminant(failure) }
     }
+
+    /// Its worker, if that had no room for the work's files.
+    pub(super) fn full_worker(&self) -> Option<NodeId> {
+        (self.kind == discriminant(&Failure::OverBudget(String::new()))).then_some(self.worker)
+    }
 }
 
 impl Workers {

@@ -259,7 +259,12 @@ impl Worker {
         }
         entry.ran = context.trace_time.saturating_sub(entry.started_at);
         let own = self.scratch.values().filter(|(owner, _)| *owner == (id.planner, entry.job_id));
-        if outcome.is_ok() && own.map(|file| file.1).sum::<u64>() > self.limits.scratch_bytes {
+        // A task that has added no file is not to blame, and would fit no better elsewhere.
+        let has_files = entry.outputs.iter().any(|output| output.stored().is_some());
+        if outcome.is_ok()
+            && has_files
+            && own.map(|file| file.1).sum::<u64>() > self.limits.scratch_bytes
+        {
             let reason = format!("its files pass {} MiB", self.limits.scratch_bytes >> 20);
             outcome = Err(Failure::OverBudget(reason).into());
         }
@@ -496,6 +501,7 @@ impl Worker {
             idle_cores: self.idle_cores(cold.min().unwrap_or(Class::Background), cores),
             room,
             task_memory_bytes: self.pool.task_bytes_max(),
+            scratch_bytes: self.limits.scratch_bytes,
             reaches_store: self.reaches_store,
             is_sick: self.health.is_sick(),
             last_ticket: self.last_ticket,

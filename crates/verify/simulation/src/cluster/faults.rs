@@ -106,6 +106,11 @@ impl Cluster {
         self.network.bulk_pace = pace;
     }
 
+    /// Until the calm, each node sends one file at a time, and takes this long over each.
+    pub fn limit_bandwidth(&mut self, pace: Duration) {
+        self.network.sending_pace = pace;
+    }
+
     /// Ends every fault. Messages that are late stay late, and lost summaries stay lost.
     pub fn calm(&mut self) {
         self.trace(format_args!("calm"));

@@ -257,6 +257,9 @@ impl Cluster {
                     }
                 }
             }
+            let patience = FETCH_TIMEOUT.saturating_sub(waited);
+            waited += self.network.await_turn(file.node, start + waited, patience);
+            self.tally.add("fetches that timed out", usize::from(waited >= FETCH_TIMEOUT));
         }
         match waited < FETCH_TIMEOUT {
             true => {

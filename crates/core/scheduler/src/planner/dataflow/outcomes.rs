@@ -1,6 +1,6 @@
 //! Enters what tasks make in the table, and erases what is lost.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use contrail_machine::Span;
 
@@ -84,13 +84,12 @@ impl Dataflow {
     ) -> Result<(), Failure> {
         let target = self.tasks[&task];
         self.forget_task(task, workers);
-        let column = self.column(target);
+        let Some(key @ (column, ..)) = self.failure_key(target) else { return Ok(()) };
         let failure = match error {
             _ if matches!(self.stages.get(column), Some(Stage::Speculate(_))) => {
                 self.speculation.pause();
                 return Ok(());
             }
-            _ if matches!(target, Target::Copies) => return Ok(()),
             TaskError::Preempted | TaskError::Unreachable(_) => return Ok(()),
             TaskError::OutOfMemory if !self.appetites[column].learn(memory, workers) => {
                 return Ok(());
@@ -107,13 +106,7 @@ impl Dataflow {
             TaskError::Failed(failure) => failure.clone(),
             TaskError::Missing(_) => Failure::Unavailable("a disk keeps losing files".into()),
         };
-        let (cut, index) = match target {
-            Target::Stage(stage, span) => (self.stages[stage].direction().entry(span).0, 0),
-            Target::Shard(_, span, shard) => (span.start.0, shard),
-            Target::Final(index) => (0, index),
-            Target::Copies => (0, 0),
-        };
-        let (attempts, missing_files) = self.failures.entry((column, cut, index)).or_default();
+        let (attempts, missing_files) = self.failures.entry(key).or_default();
         match error {
             TaskError::Missing(_) => *missing_files += 1,
             _ => attempts.push(Attempt::new(worker, &failure)),
@@ -121,6 +114,43 @@ impl Dataflow {
         let is_final = *missing_files >= MISSING_FILES_MAX
             || workers.are_convinced(attempts, self.appetites[column]);
         if is_final { Err(failure) } else { Ok(()) }
+    }
+
+    /// Where work goes that has found a disk too full: to the worker on which its job has the most room left,
+    /// of those that it has not tried. So it fails only once the roomiest have refused it too.
+    pub(super) fn roomiest_for(&self, target: Target, workers: &Workers) -> Option<NodeId> {
+        let key @ (column, ..) = self.failure_key(target)?;
+        let (attempts, _) = self.failures.get(&key)?;
+        let full = Vec::from_iter(attempts.iter().filter_map(Attempt::full_worker));
+        if full.is_empty() {
+            return None;
+        }
+        let mut kept = BTreeMap::<NodeId, u64>::new();
+        for file in self.files() {
+            let bytes = kept.entry(file.node).or_default();
+            *bytes = bytes.saturating_add(file.bytes);
+        }
+        let untried = workers.live().filter(|(worker, view)| {
+            view.capacity.is_sound()
+                && workers.fits(self.appetites[column], view)
+                && !workers.quarantine.withholds(*worker, view)
+                && !full.contains(worker)
+        });
+        let roomiest = untried.max_by_key(|(worker, view)| {
+            view.capacity.scratch_bytes.saturating_sub(kept.get(worker).copied().unwrap_or(0))
+        });
+        roomiest.map(|(worker, _)| worker)
+    }
+
+    /// `None` for copies, whose failures count for nothing.
+    fn failure_key(&self, target: Target) -> Option<(usize, u64, usize)> {
+        let (cut, index) = match target {
+            Target::Stage(stage, span) => (self.stages[stage].direction().entry(span).0, 0),
+            Target::Shard(_, span, shard) => (span.start.0, shard),
+            Target::Final(index) => (0, index),
+            Target::Copies => return None,
+        };
+        Some((self.column(target), cut, index))
     }
 
     /// Erases every output that has a file for which `is_lost` holds.

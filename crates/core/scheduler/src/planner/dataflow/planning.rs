@@ -448,6 +448,7 @@ impl Dataflow {
         context: &mut Context,
     ) -> TaskId {
         let (appetite, subject) = (self.appetites[self.column(target)], Subject::of(&work, rank));
+        let worker = self.roomiest_for(target, workers).unwrap_or(worker);
         let worker = workers.confine((self.id, subject), appetite, context).unwrap_or(worker);
         let mut memory_bytes_min = appetite.bytes_min;
         if let Work::Inspect { .. } = work {
