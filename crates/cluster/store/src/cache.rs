@@ -244,10 +244,12 @@ impl Disk {
             return Ok(());
         }
         self.give_way();
-        std::fs::create_dir_all(&self.folder)?;
-        // Chunks hold customer data, and this file is for its owner's eyes only.
-        let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
-        self.room.with_room(chunk.len() as u64, || draft.write_all(chunk))?;
+        let draft = self.room.with_room(chunk.len() as u64, || {
+            std::fs::create_dir_all(&self.folder)?;
+            // Chunks hold customer data, and this file is for its owner's eyes only.
+            let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
+            draft.write_all(chunk).map(|()| draft)
+        })?;
         draft.persist(self.folder.join(hash.to_hex().as_str()))?;
         self.files.insert(hash, ChunkFile::new(chunk.len() as u64, self.now()));
         self.files.run_pending_tasks();
@@ -346,6 +348,14 @@ mod tests {
         let disk = Disk::open(folder.path().to_owned(), 1 << 20, Reserve::EVERYTHING);
         disk.write(blake3::hash(&chunk(0)), &chunk(0)).unwrap_err();
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn nothing_is_begun_in_the_reserve() {
+        let parent = tempfile::tempdir().unwrap();
+        let disk = Disk::open(parent.path().join("chunks"), 1 << 20, Reserve::EVERYTHING);
+        disk.write(blake3::hash(&chunk(0)), &chunk(0)).unwrap_err();
+        assert!(!disk.folder.exists(), "a folder was made for the draft");
     }
 
     #[tokio::test]
