@@ -24,6 +24,8 @@ use tokio::sync::Notify;
 use super::LocalQueries;
 
 pub(super) const POLL_PAUSE: Duration = Duration::from_millis(10);
+/// Only there to turn a hang into a failure, on however slow a machine.
+const LIMIT: Duration = Duration::from_secs(300);
 
 /// Holds up the reply to the first read in which a link's coordinator finds the graph's `state`.
 #[derive(Debug, Default)]
@@ -46,14 +48,13 @@ fn a_request_that_joins_a_link_in_its_last_moment_gets_a_graph() {
     Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let queries = Arc::new(LocalQueries::new(engine.clone(), "ann", u64::MAX).unwrap());
         queries.link(id, policy).await.unwrap().unwrap();
-        store.held.notified().await;
+        within_limit("the link looks at its graph", store.held.notified()).await;
         engine.unlink(id, policy).await.unwrap();
         let link = queries.link(id, policy).await.unwrap().unwrap().id.parse().unwrap();
         store.released.notify_one();
 
-        while queries.status(link).unwrap().state == QueryState::Running {
-            tokio::time::sleep(POLL_PAUSE).await;
-        }
+        let has_ended = || queries.status(link).unwrap().state != QueryState::Running;
+        eventually("the link ends", has_ended).await;
         assert_eq!(queries.status(link).unwrap().state, QueryState::Done);
         assert!(engine.graph(id, policy).await.unwrap().is_some(), "done without a graph");
     });
@@ -71,6 +72,20 @@ pub(crate) fn config() -> Config {
         epoch_instructions: None,
         launcher: Launcher::Thread(contrail_engine::serve),
     }
+}
+
+pub(super) async fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let poll = async {
+        while !holds() {
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+    };
+    within_limit(what, poll).await;
+}
+
+async fn within_limit(what: &str, work: impl Future<Output = ()>) {
+    let is_in_time = tokio::time::timeout(LIMIT, work).await.is_ok();
+    assert!(is_in_time, "timed out: {what}. Is the disk in its last 5%, where no file is begun?");
 }
 
 /// The test itself runs on the coordinator's runtime too, but is no task.

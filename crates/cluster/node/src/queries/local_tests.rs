@@ -15,7 +15,7 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tokio::task::block_in_place;
 
 use super::LocalQueries;
-use super::late_link_tests::{POLL_PAUSE, config};
+use super::late_link_tests::{POLL_PAUSE, config, eventually};
 
 /// Few enough for the least window of any class, so none is busy.
 const TWINS: usize = 3;
@@ -29,9 +29,7 @@ async fn one_key_that_is_sent_several_times_at_once_makes_one_query() {
     assert_eq!(BTreeSet::from_iter(replies.iter().map(|reply| &reply.id)).len(), 1);
     assert_eq!(ending(&queries, &replies[0]).await, QueryState::Done);
     // The runs of the others are not left behind.
-    while engine.statistics().load.jobs > 0 {
-        tokio::time::sleep(POLL_PAUSE).await;
-    }
+    eventually("the engine has no job", || engine.statistics().load.jobs == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -68,10 +66,7 @@ fn machine() -> (Arc<LocalQueries>, Engine, RecordingId) {
 }
 
 async fn ending(queries: &LocalQueries, accepted: &QueryStatus) -> QueryState {
-    loop {
-        match queries.status(accepted.id.parse().unwrap()).unwrap().state {
-            QueryState::Running => tokio::time::sleep(POLL_PAUSE).await,
-            state => return state,
-        }
-    }
+    let state = || queries.status(accepted.id.parse().unwrap()).unwrap().state;
+    eventually("the query ends", || state() != QueryState::Running).await;
+    state()
 }
