@@ -17,4 +17,18 @@ Both link their recording first. At first they did not, and then the query was r
 
 **What remains.** An attempt still ends when one of its requests to the store has failed, after 25 s, and the next may be on another node.
 If only a few nodes have the store, some draws miss them, and the coordinator gives way later: after 12 s when one of seven had it.
-A query that nobody reads goes to one of the three reapers. If none of those has the store, it passes among them until one has, or until somebody reads it through a node that has.
+
+## Reapers without the store
+
+**How it showed.** A query that nobody reads goes to one of the three reapers. If none of those had the store, it passed among them and never reached a sound node. By reading, nothing expired either while the first lacked the store.
+
+**Fix.** A node that has lost the store or its peers keeps a key under `/contrail/unfit/`, and a fit node does not count such members when it works out its place (`Roster::place_for_duties`).
+An unfit node keeps its plain place. So there is a reaper even if all are unfit, and never more than six. Nothing here makes a coordinator let go, so a stall for everybody moves no query.
+Two nodes can now expire queries at once for long, so they break ties between users alike.
+
+**Tests.** `half_alive.rs` `a_query_that_nobody_reads_ends_though_no_reaper_has_the_store`; the peers' `fit_members_pass_those_that_are_unfit_for_as_long_as_they_are`.
+
+**Cost.** The request for a node's place has three counts and not one. A node writes to etcd once when it becomes unfit, and once when it recovers. A node of 0.1.0 never says that it is unfit.
+
+**The other duties** need no such thing. Any node may take the cleaner's next turn, so one without the store wastes only a round. A length is followed by the node that has just saved it.
+The witnesses are asked only by a node that lacks the store, and must keep their watches through an outage, so they go by the plain place ([S111](s111-default-reader-without-store.md)).

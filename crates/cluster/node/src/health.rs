@@ -156,6 +156,11 @@ impl Health {
         self.conditions.borrow().iter().any(|&condition| condition != HealthCondition::NoStore)
     }
 
+    /// A slow node still gets them done, and one without etcd soon drops off the list of members.
+    pub(crate) fn is_fit_for_duties(&self) -> bool {
+        !self.has(&[HealthCondition::NoStore, HealthCondition::NoPeers])
+    }
+
     /// For a peer that has lost the store. An idle node cannot know without trying.
     pub(crate) async fn reaches_store(&self) -> bool {
         !self.has(&[HealthCondition::NoStore])

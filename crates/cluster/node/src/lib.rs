@@ -106,7 +106,7 @@ pub async fn run(
         () = node.storage.catalog.clone().keep_witnessing(|| roster.place()) => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
-        () = roster.attend(|| engine::avoid_the_dead(engine, roster)) => {}
+        () = roster.attend(|| health.is_fit_for_duties(), || engine::avoid_the_dead(engine, roster)) => {}
         () = queries.run_reaper() => {}
         () = queries.follow_workers() => {}
         () = health.watch(etcd, engine) => {}

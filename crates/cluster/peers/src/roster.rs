@@ -3,6 +3,9 @@
 //! A node that only works keeps its own entry alive, and learns addresses from those who call it.
 //! One that coordinates reads the few *hash buckets* that its queries prefer. A bucket is the
 //! members whose IDs begin with one byte, which is one range of etcd's keys.
+//!
+//! Some duties go by a member's *place*, which is the number of lower IDs. A member that is cut off
+//! from what they need says in etcd that it is *unfit*, so that those behind it can stand in.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -11,7 +14,8 @@ use std::time::{Duration, Instant};
 
 use contrail_api::NodeView;
 use contrail_etcd::{
-    Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, MEMBERS_PREFIX, Txn, TxnOp, reads,
+    Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, MEMBERS_PREFIX, Txn, TxnOp, TxnOpResponse,
+    TxnResponse, reads,
 };
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
@@ -21,6 +25,8 @@ use tokio::time::sleep;
 
 use crate::{Peer, PeerId};
 
+/// An unfit member has a key under this too, held by the same lease.
+const UNFIT_PREFIX: &str = "/contrail/unfit/";
 const LEASE_LIFE: Duration = Duration::from_secs(10);
 /// A node that etcd has not answered for this long is not ready.
 const READY_SILENCE_MAX: Duration = Duration::from_secs(6);
@@ -52,7 +58,7 @@ pub struct Roster {
     etcd: Etcd,
     me: Member,
     lease: Mutex<Option<Arc<Lease>>>,
-    place: Mutex<Option<usize>>,
+    place: Mutex<Option<Place>>,
     buckets: Mutex<BTreeMap<u8, Bucket>>,
     buckets_to_read: AtomicUsize,
     addresses: Cache<PeerId, Arc<str>>,
@@ -67,6 +73,13 @@ pub struct Turnout {
     pub usable: u64,
     /// On nodes of the edition that has most.
     pub largest: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    among_all: usize,
+    /// With the unfit members left out, unless this node is one. So however many are, few come first.
+    for_duties: usize,
 }
 
 struct Bucket {
@@ -95,14 +108,14 @@ impl Roster {
 
     /// Keeps this node on the list, and calls `on_death` whenever a peer turns out to be gone. The
     /// node must be listening already. Never returns.
-    pub async fn attend(&self, on_death: impl Fn()) {
+    pub async fn attend(&self, is_fit: impl Fn() -> bool, on_death: impl Fn()) {
         let announce = async {
             loop {
                 self.refused.notified().await;
                 on_death();
             }
         };
-        tokio::join!(self.stay_listed(), announce);
+        tokio::join!(self.stay_listed(is_fit), announce);
     }
 
     /// Takes this node off the list at once. Call it after dropping [`Roster::attend`].
@@ -171,7 +184,12 @@ impl Roster {
 
     /// How many members had lower IDs than this node when it last looked, once it has joined.
     pub fn place(&self) -> Option<usize> {
-        *self.place.lock().unwrap()
+        self.place.lock().unwrap().map(|place| place.among_all)
+    }
+
+    /// Like [`Roster::place`], but a fit node passes those that are not. So two nodes can have one place.
+    pub fn place_for_duties(&self) -> Option<usize> {
+        self.place.lock().unwrap().map(|place| place.for_duties)
     }
 
     /// Whether this node is on the list, and has heard from etcd lately.
@@ -212,14 +230,14 @@ impl Roster {
         });
     }
 
-    async fn stay_listed(&self) {
+    async fn stay_listed(&self, is_fit: impl Fn() -> bool) {
         let mut pause = RETRY_PAUSE_MIN;
         loop {
             match self.join().await {
                 Ok(lease) => {
                     tokio::select! {
                         () = lease.expired() => {}
-                        () = self.follow_place() => {}
+                        () = self.follow_place(&lease, &is_fit) => {}
                     }
                     tracing::warn!("dropped from the list of members; joining again");
                     pause = RETRY_PAUSE_MIN;
@@ -248,15 +266,34 @@ impl Roster {
         Ok(lease)
     }
 
-    async fn follow_place(&self) {
-        let ahead = GetOptions::new().with_range(key(self.me.peer.id)).with_count_only();
+    async fn follow_place(&self, lease: &Lease, is_fit: impl Fn() -> bool) {
         loop {
-            if let Ok(response) = self.etcd.range(MEMBERS_PREFIX, ahead.clone()).await {
-                *self.place.lock().unwrap() = Some(response.count() as usize);
-            }
-            let pause = PLACE_CHECK_PAUSE_PER_MEMBER * self.place().unwrap_or(0) as u32;
+            // Without etcd, the last place serves.
+            _ = self.check_place(lease, is_fit()).await;
+            let pause = PLACE_CHECK_PAUSE_PER_MEMBER * self.place_for_duties().unwrap_or(0) as u32;
             sleep(pause.max(PLACE_CHECK_PAUSE_MIN)).await;
         }
+    }
+
+    /// What etcd says of this node's fitness is read each time, since a write may be lost or come late.
+    async fn check_place(&self, lease: &Lease, is_fit: bool) -> Result<(), Error> {
+        let me = self.me.peer.id;
+        let (mark, count) = (format!("{UNFIT_PREFIX}{me}"), || GetOptions::new().with_count_only());
+        let gets = [
+            TxnOp::get(MEMBERS_PREFIX, Some(count().with_range(key(me)))),
+            TxnOp::get(UNFIT_PREFIX, Some(count().with_range(&*mark))),
+            TxnOp::get(&*mark, Some(count())),
+        ];
+        let [ahead, unfit_ahead, own_marks] =
+            counts(&self.etcd.txn(Txn::new().and_then(gets)).await?);
+        let for_duties = if is_fit { ahead.saturating_sub(unfit_ahead) } else { ahead };
+        *self.place.lock().unwrap() = Some(Place { among_all: ahead, for_duties });
+        let correction = match (is_fit, own_marks) {
+            (true, 1) => TxnOp::delete(mark, None),
+            (false, 0) => TxnOp::put(mark, "", lease.attach()),
+            _ => return Ok(()),
+        };
+        self.etcd.txn(Txn::new().and_then([correction])).await.map(drop)
     }
 
     async fn read(&self, buckets: &[u8], since: Instant) -> Result<(), Error> {
@@ -311,6 +348,16 @@ fn key(id: PeerId) -> String {
 
 fn get_prefix(prefix: String) -> TxnOp {
     TxnOp::get(prefix, Some(GetOptions::new().with_prefix()))
+}
+
+/// How many keys each read of a transaction has found.
+fn counts<const READS: usize>(response: &TxnResponse) -> [usize; READS] {
+    let count = |operation| match operation {
+        TxnOpResponse::Get(found) => Some(found.count() as usize),
+        _ => None,
+    };
+    let counts = Vec::from_iter(response.op_responses().into_iter().filter_map(count));
+    counts.try_into().expect("etcd answers each read")
 }
 
 fn member(entry: &KeyValue) -> Option<Member> {

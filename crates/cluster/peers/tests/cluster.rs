@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -79,6 +80,48 @@ async fn workers_are_introduced_to_each_other_and_hear_only_their_own_edition() 
     assert!(!stranger.roster.is_dead(second.id()));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn fit_members_pass_those_that_are_unfit_for_as_long_as_they_are() {
+    let site = Site::start().await;
+    let mut members = ["a", "b", "c", "d"].map(|name| member(name, name, "old"));
+    members.sort_by_key(|member| member.peer.id);
+    let rosters = members.map(|me| Roster::new(site.etcd.clone(), me));
+    let fitness = [true; 4].map(AtomicBool::new);
+    let attend = |index: usize| {
+        let is_fit = &fitness[index];
+        rosters[index].attend(|| is_fit.load(Relaxed), || ())
+    };
+    let settle = async |fit: [bool; 4], first: usize, places: &[usize]| {
+        fitness.iter().zip(fit).for_each(|(is_fit, now)| is_fit.store(now, Relaxed));
+        let expected =
+            || places.iter().copied().enumerate().map(|(all, own)| (Some(all), Some(own)));
+        let found = || rosters[first..].iter().map(|one| (one.place(), one.place_for_duties()));
+        while !found().eq(expected()) {
+            sleep(REPEAT_EVERY).await;
+        }
+    };
+    let with_all = async {
+        settle([true; 4], 0, &[0, 1, 2, 3]).await;
+        settle([false, false, true, true], 0, &[0, 1, 0, 1]).await;
+        // However many are unfit, they do not all come first.
+        settle([false; 4], 0, &[0, 1, 2, 3]).await;
+        settle([false, true, true, true], 0, &[0, 0, 1, 2]).await;
+    };
+    let steps = async {
+        tokio::select! {
+            () = with_all => {}
+            () = attend(0) => {}
+        }
+        // An unfit member that has left is passed only once.
+        rosters[0].leave().await.unwrap();
+        settle([true; 4], 1, &[0, 1, 2]).await;
+    };
+    tokio::select! {
+        outcome = timeout(LIMIT, steps) => outcome.unwrap(),
+        _ = futures::future::join_all((1..4).map(attend)) => {}
+    }
+}
+
 impl Site {
     async fn start() -> Site {
         let cluster = block_in_place(|| TestCluster::etcd(1)).unwrap();
@@ -136,7 +179,7 @@ impl Node {
     }
 
     fn connections(&self) -> u64 {
-        self.links.traffic().connections.load(std::sync::atomic::Ordering::Relaxed)
+        self.links.traffic().connections.load(Relaxed)
     }
 }
 

@@ -3,9 +3,10 @@
 use std::{fs, time::Duration};
 
 use contrail_api::{EpochList, QueryState};
-use contrail_client::Error;
+use contrail_client::{Client, Error};
 use contrail_engine::Launcher;
 use contrail_launcher::testing::TestCluster;
+use contrail_peers::PeerId;
 use tokio::{net::TcpListener, task::block_in_place};
 
 use crate::harness::{GATEWAYS, NodeTask, PROGRAM, Site, assert_answer, echo, ended, eventually};
@@ -96,6 +97,40 @@ async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {
     let has_let_go = async || fs::read_to_string(&log).unwrap().contains(CUT_OFF);
     eventually("node-0 finds that it alone is cut off", has_let_go).await;
     assert_answer(&site.through(1), &id, &expected).await;
+}
+
+/// The three nodes with the lowest IDs never have the store. Only a status is asked for, which adopts nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_nobody_reads_ends_though_no_reaper_has_the_store() {
+    let (_hole, nowhere) = black_hole().await;
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(4)).unwrap();
+    let client = Client::new(&cluster.client_settings().unwrap()).unwrap();
+    let mut site = Site { cluster, client };
+    let settings_of = |index| site.cluster.node_settings(index).unwrap();
+    let mut by_id = [0, 1, 2, 3];
+    by_id.sort_by_key(|&index| PeerId::fresh(&settings_of(index).name));
+    let [reapers @ .., sound] = by_id;
+    site.client = site.through(sound);
+
+    // The query cannot end while the only node has silent executors.
+    let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
+    let mut coordinator = NodeTask::with_executors(settings_of(sound), silent);
+    eventually("the node serves", async || site.client.cluster().await.is_ok()).await;
+    let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
+    let id = site.client.submit(&recording, &query).await.unwrap().id;
+    coordinator.stop().await;
+
+    for mut stranded in reapers.map(settings_of) {
+        stranded.store.endpoints = vec![format!("https://{nowhere}")];
+        NodeTask::start(stranded);
+    }
+    for reaper in reapers.map(|index| site.through(index)) {
+        eventually("the reaper is a member", async || reaper.cluster().await.is_ok()).await;
+    }
+    NodeTask::start(settings_of(sound));
+    let status = ended(&site.client, &id).await;
+    assert_eq!((status.state, status.coordinator), (QueryState::Done, format!("node-{sound}")));
+    assert_answer(&site.client, &id, &expected).await;
 }
 
 /// Pauses the gateways, and has node-0 begin a query that needs them only to store its answer.

@@ -23,7 +23,7 @@
 //! nothing. A coordinator's writes compare the revision at which it became the owner. A short query costs
 //! two writes, a long one some more for its mark, and any a few more each time it changes hands.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use contrail_api::{ApiError, ErrorCode, QueryState};
 use contrail_engine::QueryId;
@@ -493,7 +493,8 @@ impl QueryStore {
         let oldest = (GetOptions::new().with_prefix().with_limit(ENDED_READ_MAX))
             .with_sort(SortTarget::Mod, SortOrder::Ascend);
         let response = self.etcd.range(prefix, oldest).await.map_err(unavailable)?;
-        let (mut expired, mut by_user) = (Vec::new(), HashMap::<_, VecDeque<_>>::new());
+        // Two reapers must break a tie between users alike, or together they would expire too many.
+        let (mut expired, mut by_user) = (Vec::new(), BTreeMap::<_, VecDeque<_>>::new());
         for entry in response.kvs() {
             match entry.mod_revision() < horizon {
                 true => expired.push(entry),

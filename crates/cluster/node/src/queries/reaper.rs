@@ -3,6 +3,9 @@
 //!
 //! The few members with the lowest IDs do this, so its cost does not grow with the cluster. They
 //! poll, which needs no trust in a watch, and they need no election, since each step is fenced.
+//!
+//! For each that is cut off from the store or its peers, the next fit member stands in. It goes on
+//! trying too, since all may be in the same state, but it gives way to its stand-in.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -33,7 +36,8 @@ const STRAY_INTERVAL_MAX: Duration = Duration::from_secs(600);
 impl Queries {
     /// Never returns.
     pub(crate) async fn run_reaper(self: &Arc<Self>) {
-        let is_among = |first| self.parts.roster.place().is_some_and(|place| place < first);
+        let is_among =
+            |first| self.parts.roster.place_for_duties().is_some_and(|place| place < first);
         let adopt = async {
             loop {
                 sleep(ORPHAN_POLL_INTERVAL).await;
