@@ -18,3 +18,10 @@ the next planner, which forgets those that answer (`planner/quarantine.rs`). A l
 - A trial would help only against a guest that is guilty everywhere. It was tried, by beginning every query on two nodes until one has finished a task. A cold query then took 9.9 s in place of 6.5 s
   on 32 simulated cores, and 17.7 s in place of 10.2 s on 800. Only a query that has lost two coordinators begins that way.
 - A sound task whose two workers were killed for good looks just like a guilty one, and its query must end. So there has to be a third node. It is the coordinator, whose losses are counted and end a guilty query.
+
+**What is left besides.** Two narrower cases have tests in `losses.rs` that are expected to fail. Both were only designed, as each changes what nodes send or save.
+
+- `so_does_one_whose_coordinator_is_not_among_its_workers`. A planner can give tasks only to the workers of its series, so suspect work goes to the planner's own node instead.
+  The coordinator would have to join them for that work alone. To hold the work back would leave a sound query without an end.
+- `a_new_coordinator_gives_such_an_epoch_to_no_further_worker`. The casualties are only in the memory of the planner and its clients. They would have to be saved in etcd before suspect work starts.
+  The count of lost coordinators still ends such a query.

@@ -9,7 +9,7 @@ use std::{
 
 use contrail_machine::InstructionCount;
 use contrail_query::Policy;
-use contrail_scheduler::{Event, Failure, Limits, LinkOutcome, NodeId, TICK};
+use contrail_scheduler::{Event, Failure, Limits, LinkOutcome, NodeId, QueryId, TICK};
 use contrail_simulation::{
     Cluster, Cut, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm, run_seeds, storm,
 };
@@ -436,6 +436,57 @@ fn so_does_an_epoch_of_a_link() {
         }
         assert_is_linked(&mut cluster, &question);
         cluster.finish(DEADLINE)
+    });
+}
+
+/// Stops the first two workers that replay the middle of the run. Returns the query and that place.
+fn stop_two_workers(cluster: &mut Cluster, coordinator: NodeId) -> (QueryId, InstructionCount) {
+    let subject = subject(cluster, 8);
+    let middle = InstructionCount(subject.instructions() / 16 * 9);
+    let query = admit(cluster, coordinator, &question(&subject, 2));
+    for _ in 0..2 {
+        let worker = next_to_replay(cluster, middle);
+        if worker != coordinator {
+            cluster.strike(Fault::Crash(worker));
+        }
+    }
+    (query, middle)
+}
+
+fn next_to_replay(cluster: &mut Cluster, at: InstructionCount) -> NodeId {
+    assert!(cluster.run_until(DEADLINE, |cluster| cluster.replaying(at, false).is_some()));
+    cluster.replaying(at, false).unwrap()
+}
+
+#[test]
+fn so_does_one_whose_coordinator_is_not_among_its_workers() {
+    open_bug("Q137", "a third worker", || {
+        check(12, |seed| {
+            let mut cluster = Cluster::new(seed);
+            let nodes = cluster.start([Limits::new(1, 4, u64::MAX); 32]);
+            let (query, middle) = stop_two_workers(&mut cluster, nodes[0]);
+            assert_eq!(next_to_replay(&mut cluster, middle), nodes[0], "a third worker has it");
+            finish_with_answers(cluster, &[query])
+        });
+    });
+}
+
+#[test]
+fn a_new_coordinator_gives_such_an_epoch_to_no_further_worker() {
+    open_bug("Q137", "a further worker", || {
+        check(12, |seed| {
+            let (mut cluster, nodes) = cluster(seed, 8, 1);
+            let (query, middle) = stop_two_workers(&mut cluster, nodes[0]);
+            assert_eq!(next_to_replay(&mut cluster, middle), nodes[0]);
+            // The planner goes too, or it would remember.
+            let planner = cluster.planner(query).filter(|&planner| planner != nodes[0]);
+            cluster.pace.lease = 100 * DEADLINE;
+            planner.into_iter().chain([nodes[0]]).for_each(|it| cluster.strike(Fault::Crash(it)));
+            let successor = cluster.living()[0];
+            cluster.take_over(query, successor);
+            assert_eq!(next_to_replay(&mut cluster, middle), successor, "a further worker has it");
+            finish_with_answers(cluster, &[query])
+        });
     });
 }
 

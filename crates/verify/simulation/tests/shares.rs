@@ -447,6 +447,33 @@ fn a_slow_reader_does_not_keep_the_memory_from_a_later_query() {
     });
 }
 
+/// The reader's job has done little, so it stands no lower than the later query, and it came first.
+#[test]
+fn nor_does_it_make_a_later_query_wait() {
+    let wait = |has_slow_reader| {
+        let mut cluster = Cluster::new(0);
+        cluster.sizes.part_bytes = 8;
+        cluster.sizes.inline_bytes_max = 7;
+        let limits = Limits { unread_text_bytes: 0, ..Limits::new(1, 800, u64::MAX) };
+        let node = cluster.start([limits])[0];
+        let [slow, later] = [Strategy::Forward, Strategy::Backward]
+            .map(|strategy| subject(&mut cluster, 1).whole_question(Policy::Data, strategy));
+        if has_slow_reader {
+            let slow = cluster.submit(node, &slow);
+            cluster.appetites.insert(slow, limits.task_memory_bytes());
+            cluster.unread.insert(slow);
+        }
+        cluster.run_for(seconds(15));
+        let later = cluster.submit(node, &later);
+        assert!(cluster.run_until(DEADLINE, is_answered(later)), "it starves");
+        cluster.wait(later).unwrap()
+    };
+    let [alone, beside] = [false, true].map(wait);
+    open_bug("Q331", "became", || {
+        assert!(beside < alone + seconds(3), "its wait of {alone:?} became {beside:?}");
+    });
+}
+
 /// So many greedy users keep so many questions each before the cluster.
 fn ask_now_and_then(seed: u64, users: u64, each: usize) -> Tally {
     let (mut cluster, nodes) = cluster(seed, 2, 2);

@@ -9,13 +9,18 @@ use contrail_api::{ErrorCode, QueryState, QueryStatus};
 use contrail_client::{Client, Piece};
 use contrail_engine::{EDITION, Launcher};
 use contrail_launcher::testing::TestCluster;
+use contrail_peers::PeerId;
 use contrail_query::{Grain, Policy, Query, canonical_text};
 use contrail_settings::{Limits, NodeSettings};
 use contrail_store::Gateways;
+use contrail_testkit::open_bug;
 use contrail_workload::{Generated, Guest};
 use object_store::ObjectStoreExt;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::{runtime::Handle, task::block_in_place};
+use tokio::{
+    runtime::{Handle, Runtime},
+    task::block_in_place,
+};
 
 use crate::harness::{
     GATEWAYS, NodeTask, PROGRAM, Site, assert_answer, echo, ended, eventually, oracle, within_limit,
@@ -316,6 +321,41 @@ async fn a_query_that_only_ever_loses_coordinators_fails(
 
     let id = site.client.submit(recording, query).await.unwrap().id;
     assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
+}
+
+/// Real deaths would not count if the query got further between them, so they are written into its
+/// record. The wait that follows is made an hour long, so that no machine is too slow to show it.
+#[test]
+fn a_query_that_has_lost_two_coordinators_for_good_gets_a_third_within_seconds() {
+    let test = async {
+        let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+        let mut settings = cluster.node_settings(0).unwrap();
+        settings.limits.stall_timeout_seconds = 1800;
+        let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
+        let mut first = NodeTask::with_executors(settings.clone(), silent);
+        let site = Site::around(cluster, 1).await;
+        let (recording, (query, _)) = (site.record_echo(1).await, echo(1));
+        let id = site.client.submit(&recording, &query).await.unwrap().id;
+        first.stop().await;
+        let key = format!("/contrail/queries/{id}");
+        let note_deaths = || {
+            let record = site.cluster.etcd_get(&key).unwrap().unwrap();
+            let mut record: serde_json::Value = serde_json::from_str(&record).unwrap();
+            record["failures"]["lost"] =
+                serde_json::json!([PeerId::fresh("gone"), PeerId::fresh("gone too")]);
+            site.cluster.etcd_put(&key, &record.to_string()).unwrap();
+            record["attempts"].as_u64().unwrap() as u32
+        };
+        // The calls block, and refuse to run on a runtime's thread.
+        let attempts =
+            block_in_place(|| thread::scope(|scope| scope.spawn(note_deaths).join().unwrap()));
+        NodeTask::start(settings);
+        let is_taken = async || site.client.status(&id).await.unwrap().attempts > attempts;
+        let wait =
+            tokio::time::timeout(Duration::from_secs(10), eventually("a successor", is_taken));
+        assert!(wait.await.is_ok(), "it still has no coordinator");
+    };
+    open_bug("Q330", "it still has no coordinator", || Runtime::new().unwrap().block_on(test));
 }
 
 /// Asks only for the status, which never takes a query over.
