@@ -14,7 +14,7 @@ On one machine the link's lock and a flag do the same (`Entry::try_end`).
 
 **Tests.** `engine/engine/tests/exactness/main.rs` `a_link_whose_graph_is_deleted_before_it_has_ended_is_not_done`; `late_link_tests.rs` `a_request_that_joins_a_link_in_its_last_moment_gets_a_graph`, on one machine;
 and `query_store_tests.rs` `of_joining_a_link_and_ending_it_as_done_only_the_first_counts`, against etcd. `links.rs` `a_link_that_was_joined_ends_as_done` runs the coordinator's part.
-No test has a coordinator find the graph gone at that second look. That was tried by hand, with a pause put into `finish_link`: a second attempt made the graph each time.
+`query_store_tests.rs` `a_link_whose_graph_is_gone_at_any_later_look_is_not_done` runs its loop against etcd, and finds the graph gone. A whole node was tried by hand, with a pause put into `finish_link`: a second attempt made the graph each time.
 
 **Cost.** One more read of the store for each link, and one write to etcd for each request that joins one. A link that was joined takes two more requests to etcd and one to the store.
 The gap stays open while nodes of 0.1.0 take part.

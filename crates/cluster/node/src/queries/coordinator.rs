@@ -16,6 +16,7 @@ use super::answer_room::AnswerRoom;
 use super::attempt::{Attempt, Phase};
 use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, RecentAdvances};
 use super::leases::LEASE_LIFE;
+use super::links::{LinkEnd, end_link};
 use super::query_store::{Claim, QuerySnapshot, StoredAnswer};
 use super::record::{Record, state_of, unix_milliseconds};
 use super::writer_memory::WriterMemory;
@@ -392,20 +393,17 @@ impl Coordinator {
         }
     }
 
-    /// Whoever joins a link has found no graph. So it is done only if it has seen its graph since.
     async fn finish_link(&self, summary: AnswerSummary, stored: &StoredAnswer) {
         let Queries { query_store, parts: Dependencies { engine, .. }, .. } = &*self.queries;
         let Record { recording, query, .. } = &self.claim.record;
-        // The attempt has seen the graph, and began at this revision.
-        let mut joins_served = self.claim.revision;
-        while !self.try_finish(Ok(summary.clone()), Some(stored), joins_served).await {
-            match query_store.last_join(&self.claim).await {
-                Ok(last_join) if last_join > joins_served => joins_served = last_join,
-                _ => return self.lose_claim(),
-            }
-            if !matches!(engine.graph(*recording, query.policy).await, Ok(Some(_))) {
-                return self.let_go().await;
-            }
+        let finish =
+            |joins_served| self.try_finish(Ok(summary.clone()), Some(stored), joins_served);
+        let has_graph =
+            || async { matches!(engine.graph(*recording, query.policy).await, Ok(Some(_))) };
+        match end_link(query_store, &self.claim, finish, has_graph).await {
+            LinkEnd::Done => {}
+            LinkEnd::ClaimLost => self.lose_claim(),
+            LinkEnd::GraphGone => self.let_go().await,
         }
     }
 

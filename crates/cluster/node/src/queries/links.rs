@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::Queries;
 use super::coordinator::explain;
-use super::query_store::QuerySnapshot;
+use super::query_store::{Claim, QuerySnapshot, QueryStore};
 use super::record::{Record, Share};
 use super::submit::busy;
 
@@ -19,6 +19,36 @@ use super::submit::busy;
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A stopped link's last tasks may still be writing, so its saved results are deleted once more after this long.
 const LAST_WRITES_TAKE: Duration = Duration::from_secs(10);
+
+#[derive(Debug, PartialEq)]
+pub(super) enum LinkEnd {
+    Done,
+    ClaimLost,
+    /// The link still runs, and needs another attempt.
+    GraphGone,
+}
+
+/// Whoever joins a link has found no graph. So it is done only if it has seen its graph since.
+/// `finish` is given the last join that this is known of, as [`QueryStore::finish`] is.
+pub(super) async fn end_link<Finish: Future<Output = bool>, Look: Future<Output = bool>>(
+    query_store: &QueryStore,
+    claim: &Claim,
+    finish: impl Fn(i64) -> Finish,
+    has_graph: impl Fn() -> Look,
+) -> LinkEnd {
+    // The attempt has seen the graph, and began at this revision.
+    let mut joins_served = claim.revision;
+    while !finish(joins_served).await {
+        match query_store.last_join(claim).await {
+            Ok(last_join) if last_join > joins_served => joins_served = last_join,
+            _ => return LinkEnd::ClaimLost,
+        }
+        if !has_graph().await {
+            return LinkEnd::GraphGone;
+        }
+    }
+    LinkEnd::Done
+}
 
 impl Queries {
     /// The link that is under way, which is a new one unless somebody else's is. `None` if the store

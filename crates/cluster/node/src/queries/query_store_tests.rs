@@ -1,6 +1,7 @@
 //! The query store's writes against a real etcd, in the orders that faults produce only by luck.
 
 use std::cell::Cell;
+use std::future::ready;
 use std::time::Duration;
 
 use contrail_api::{AnswerSummary, ApiError, ErrorCode, JobKind, Progress, QueryState};
@@ -13,6 +14,7 @@ use contrail_recording::RecordingId;
 use super::calendar::Calendar;
 use super::failures::RecentAdvances;
 use super::key_checks::KeyChecks;
+use super::links::{LinkEnd, end_link};
 use super::query_store::{Claim, Preconditions, QueryStore, StoredAnswer, idempotency_key};
 use super::record::{Record, new_id};
 use super::saves::{Save, Saves, Verdict};
@@ -145,6 +147,32 @@ async fn of_joining_a_link_and_ending_it_as_done_only_the_first_counts() {
     let next = bench.save(record.clone()).await.unwrap();
     query_store.join_link(link.id, &record).await.unwrap();
     assert!(bench.finish(&next).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_whose_graph_is_gone_at_any_later_look_is_not_done() {
+    let bench = Bench::start().await;
+    let (query_store, record) =
+        (&bench.query_store, Record::link("ann".into(), RECORDING, Policy::Data));
+    for sightings in 0..3 {
+        let (link, looks) = (bench.save(record.clone()).await.unwrap(), Cell::new(0));
+        let join = || query_store.join_link(link.id, &record);
+        let finish = |joins_served| bench.finish_having_served(&link, joins_served);
+        // Just after each look that finds the graph, it is deleted and somebody asks for it.
+        let has_graph = || async {
+            let is_there = looks.replace(looks.get() + 1) < sightings;
+            if is_there {
+                join().await.unwrap();
+            }
+            is_there
+        };
+        join().await.unwrap();
+        assert_eq!(end_link(query_store, &link, finish, has_graph).await, LinkEnd::GraphGone);
+        assert_eq!((bench.state(&link).await, looks.get()), (QueryState::Running, sightings + 1));
+
+        assert_eq!(end_link(query_store, &link, finish, || ready(true)).await, LinkEnd::Done);
+        assert_eq!(bench.state(&link).await, QueryState::Done);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
