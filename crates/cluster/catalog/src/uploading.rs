@@ -305,15 +305,36 @@ impl Catalog {
             self.finish_check(upload, upload, contents).await?;
         }
         let others = self.other_manifests(upload, &own.value, contents).await?;
-        self.seal(upload, contents, &others).await?;
+        let lost_chunk = match self.seal(upload, contents, &others).await {
+            Err(Error::Incomplete { example, .. }) if own.value.has_grown && saved.is_none() => {
+                self.keep_end(upload, &own.value, contents).await?;
+                Some(example)
+            }
+            outcome => outcome.map(|()| None)?,
+        };
         let entry = match saved {
             Some(entry) => Some(entry),
             None => self.commit_with_copies(upload, own, contents).await?,
         };
         if entry.is_some() {
             self.remove(others.continued).await?;
+            if let Some(chunk) = lost_chunk {
+                return Err(Error::DamagedRun { upload, chunk });
+            }
         }
         Ok(entry)
+    }
+
+    /// Like any further length, the end of a run needs only the chunks that it adds in order to be kept.
+    async fn keep_end(
+        &self,
+        upload: UploadId,
+        folder: &Folder,
+        contents: &Contents,
+    ) -> Result<(), Error> {
+        self.check_chunks(upload, &self.new_chunks(upload, folder, contents).await?).await?;
+        self.store.put(&upload.manifest(), contents.manifest.stored().clone().into()).await?;
+        Ok(())
     }
 
     /// A copy of one length of a run becomes a claim of its own. But the run's other lengths can be

@@ -179,6 +179,36 @@ async fn no_length_is_acknowledged_until_a_chunk_that_was_sound_before_is_mended
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_run_is_kept_though_an_earlier_chunk_is_lost_or_cut_short() {
+    let (mut fixture, mut lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    // Without the last checkpoint's length, the end adds chunks of its own.
+    lengths.remove(1);
+    let (first, end) = (&lengths[0], &lengths[1]);
+    let (hash, _) = first.chunks.iter().find(|chunk| end.chunks.contains(chunk)).unwrap();
+    for is_lost in [false, true] {
+        fixture.reset().await;
+        let Fixture { catalog, store, .. } = &fixture;
+        let upload = first.begin_run(catalog).await;
+        let path = format!("recordings/{upload}/{}", hash.name()).into();
+        match is_lost {
+            true => store.delete(&path).await.unwrap(),
+            false => drop(store.put(&path, "".into()).await.unwrap()),
+        }
+        // The recorder still has the chunks that the end adds, so those must be there.
+        assert!(matches!(end.finish(catalog, upload).await, Err(Error::Incomplete { .. })));
+        assert_eq!(catalog.list().await.unwrap()[0].length.id, first.id);
+
+        let outcome = extend(catalog, upload, &lengths).await;
+        let is_told = matches!(outcome, Err(Error::DamagedRun { chunk, .. }) if chunk == *hash);
+        assert!(is_told, "{outcome:?}");
+        end.finish(catalog, upload).await.unwrap_err();
+        first.upload(catalog).await.unwrap();
+        end.assert_whole(catalog).await;
+        end.finish(catalog, upload).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_run_reads_no_old_chunk_again_and_a_long_check_takes_many_steps() {
     let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 4));
     let catalog = &fixture.catalog.clone().with_check_step(Duration::ZERO);
