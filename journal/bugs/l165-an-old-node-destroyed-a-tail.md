@@ -18,4 +18,4 @@ The recorder's refusal was tried only by hand.
 **Cost.** A cluster stores each tail twice, and a length with one costs up to five more reads and six more writes. The next length is compared twice. A piped recorder that happens on an old node must be started again.
 
 **Left.** An old node answers with an error for such a length, once a longer one is saved. If all nodes go back to 0.1.0 under a running recorder, it can save no more until one is upgraded.
-The same befalls a live recorder on such a cluster after 32,768 checkpoints.
+The same befalls a live recorder on such a cluster after 32,768 checkpoints. Only the old node's code could mend these. Only a newer recorder makes such lengths, so [the upgrade's order](../../docs/operators/operating.md#upgrades) avoids them.

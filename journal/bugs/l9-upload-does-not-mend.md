@@ -31,6 +31,9 @@ A page of that list took about 50 ms on the same machine. By that, a server that
 A run that an older node began is read back whole, once. A recorder of 0.1.0 repeats the refused length, and so saves no later one until the chunk is mended; a real one then went on.
 The check could hold a length back for too long at first: [Q226](q226-length-waits-for-later-chunks.md).
 
+**An old recorder.** No node can do better for it. It sends no later manifest until this one succeeds, and prints any success as saved. Its later chunks arrive, but only a manifest says what they are.
+So the choice is between a false acknowledgement and none. [The upgrade's steps](../../docs/operators/operating.md#upgrades) say what to do.
+
 **Limit.** Bytes that rot with no write, after they were read back, are left to the store's own checksums. Only reading the whole run for every length would show them.
 
 **Other ways.** To refuse the length without keeping it would lose all that follows. To remember each chunk's ETag would need no clock, but a list as long as the manifest at each length.
