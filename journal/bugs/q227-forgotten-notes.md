@@ -8,4 +8,4 @@
 
 **Test.** `repeats.rs` `forgotten_notes_refuse_a_connection_only_if_another_has_left_one_of_them`.
 
-**Cost.** One read of a user's notes when they are forgotten. A client with several lasting connections can still get 503 on each of them then.
+**Cost.** A client with several lasting connections can still get 503 on each of them when the notes are forgotten.

@@ -8,12 +8,12 @@ use std::collections::HashSet;
 use std::future::ready;
 use std::time::{Duration, SystemTime};
 
-use contrail_etcd::{Compare, KeyValue, MEMBERS_PREFIX, PutOptions, TxnOp};
+use contrail_etcd::{Compare, KeyValue, MEMBERS_PREFIX, TxnOp};
 use contrail_recording::RecordingId;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 
-use crate::repeats::{Wish, note_other_words};
+use crate::repeats::Wish;
 use crate::state::{Folder, KEPT, Seen, Stage, kept_key, length_key, pins_key, present, unpinned};
 use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, UploadId, User, layout};
 
@@ -58,12 +58,9 @@ impl Catalog {
                 let entry = folder.value.entry(name).ok_or(Error::Contended)?;
                 choice.check_version(&entry.label)?;
                 let conditions = self.prepare_removal(&entry, &folder, Some(user)).await?;
-                let mut changes = folder.doom(name);
-                let lease = self.etcd.grant(DELETION_REMEMBERED_FOR).await?;
-                let lease = PutOptions::new().with_lease(lease.0);
-                changes.extend(note_other_words((id, choice), user, &entry, &lease));
+                self.note_other_words((id, choice), user, &entry).await?;
                 self.store.put(&layout::deleter(id, user), PutPayload::new()).await?;
-                if !self.change(conditions, changes).await? {
+                if !self.change(conditions, folder.doom(name)).await? {
                     continue;
                 }
             }

@@ -14,14 +14,17 @@
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
 //! deleted/UPLOAD                             a tombstone
 //! deleters/HASH                              for a day, that some user has deleted a claim by some ID
+//! served/HASH/...                            when some user's requests that name no claim were last served
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```
+
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use contrail_recording::{ChunkHash, MANIFEST_NAME, RecordingId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 use serde::de::DeserializeOwned;
 
 use crate::{Catalog, Error, Length, UploadId, User};
@@ -29,6 +32,7 @@ use crate::{Catalog, Error, Length, UploadId, User};
 pub(crate) const FOLDERS: &str = "recordings";
 pub(crate) const TOMBSTONES: &str = "deleted";
 pub(crate) const DELETERS: &str = "deleters";
+const SERVED: &str = "served";
 pub(crate) const LABELS: &str = "labels";
 pub(crate) const RENEWAL_PREFIX: &str = "renewed-";
 /// Is written only to see that writing works, or what the store's clock says.
@@ -42,6 +46,10 @@ pub(crate) fn derived(recording: RecordingId) -> Path {
 pub(crate) fn deleter(recording: RecordingId, user: &User) -> Path {
     let hash = ChunkHash::of(format!("{recording}/{}", user.name).as_bytes());
     format!("{DELETERS}/{hash}").into()
+}
+
+pub(crate) fn served(user: &User) -> Path {
+    format!("{SERVED}/{}", ChunkHash::of(user.name.as_bytes())).into()
 }
 
 /// The inverse of [`UploadId::renewal`].
@@ -144,6 +152,13 @@ impl Catalog {
 
     pub(crate) async fn head(&self, path: &Path) -> Result<Option<ObjectMeta>, Error> {
         optional(self.store.head(path).await)
+    }
+
+    /// No write that begins later has an earlier time.
+    pub(crate) async fn store_time(&self) -> Result<SystemTime, Error> {
+        let probe = WRITE_PROBE.into();
+        self.store.put(&probe, PutPayload::new()).await?;
+        Ok(self.store.head(&probe).await?.last_modified.into())
     }
 
     /// In ascending order. Only for a prefix whose objects a quota limits.

@@ -54,6 +54,7 @@ mod growing;
 mod labels;
 mod layout;
 mod listing;
+mod notes;
 mod quota;
 mod reading;
 mod rechecking;

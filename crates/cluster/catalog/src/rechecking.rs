@@ -5,15 +5,16 @@
 //! folder notes up to which write that has been done.
 
 use std::collections::BTreeSet;
+use std::time::SystemTime;
 
 use contrail_recording::ChunkHash;
 use futures::TryStreamExt;
-use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
+use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
 use crate::state::encode;
 use crate::uploading::Contents;
-use crate::{Catalog, Error, UploadId, layout};
+use crate::{Catalog, Error, UploadId};
 
 /// With so many, the check stays at the next damaged chunk until that is mended.
 const DAMAGED_CHUNKS_MAX: usize = 1024;
@@ -54,7 +55,7 @@ impl Catalog {
         let mut checked: Checked =
             stored.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
         // The listing may miss any write from now on, so the next check must go back to here.
-        let began = self.write_probe().await?;
+        let began = Write::at(self.store_time().await?, ChunkHash([0; 32]));
         let survey = self.survey(folder, contents, checked.through).await?;
         let writes = Vec::from_iter(survey.unchecked);
         let hash_at = |place: usize| ChunkHash(writes[place].chunk);
@@ -83,13 +84,6 @@ impl Catalog {
         }
     }
 
-    /// Gives a write that comes before all that begin later.
-    async fn write_probe(&self) -> Result<Write, Error> {
-        let probe = layout::WRITE_PROBE.into();
-        self.store.put(&probe, PutPayload::new()).await?;
-        Ok(Write::of(&self.store.head(&probe).await?, ChunkHash([0; 32])))
-    }
-
     async fn survey(
         &self,
         folder: UploadId,
@@ -102,7 +96,7 @@ impl Catalog {
         while let Some(object) = objects.try_next().await? {
             let hash = object.location.filename().and_then(|name| name.parse().ok());
             let Some(hash) = hash else { continue };
-            let write = Write::of(&object, hash);
+            let write = Write::at(object.last_modified.into(), hash);
             if let Some(place) = contents.chunks.place_of_hash(hash) {
                 is_listed[place] = true;
                 named_count += usize::from(write > checked_through);
@@ -119,8 +113,9 @@ impl Catalog {
 }
 
 impl Write {
-    fn of(object: &ObjectMeta, chunk: ChunkHash) -> Write {
-        Write { unix_microseconds: object.last_modified.timestamp_micros(), chunk: chunk.0 }
+    fn at(time: SystemTime, chunk: ChunkHash) -> Write {
+        let unix_time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Write { unix_microseconds: unix_time.as_micros() as i64, chunk: chunk.0 }
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use contrail_etcd::{Compare, CompareOp, GetOptions, KeyValue, PutOptions, Txn, TxnOp};
-use contrail_recording::{ChunkHash, Facts, Prefix, RecordingId};
+use contrail_recording::{Facts, Prefix, RecordingId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +27,6 @@ const NAMES: &str = "/contrail/catalog/names/";
 const PINS: &str = "/contrail/catalog/pins/";
 /// `RECORDING/UPLOAD`: a [`Length`] of a doomed folder, for as long as queries that began earlier need it.
 pub(crate) const KEPT: &str = "/contrail/catalog/kept/";
-/// `USER/REQUEST`, both hashed: when that user's request was last served, if it can name no claim.
-/// `USER` alone stands for those that are forgotten.
-const SERVED: &str = "/contrail/catalog/served/";
 /// `USER`: nothing. The key's version counts the user's folders that were doomed.
 const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
@@ -370,10 +367,6 @@ pub(crate) fn length_key(id: RecordingId, folder: UploadId) -> String {
 
 pub(crate) fn kept_key(id: RecordingId, folder: UploadId) -> String {
     format!("{KEPT}{id}/{folder}")
-}
-
-pub(crate) fn served_key(user: ChunkHash) -> String {
-    format!("{SERVED}{user}")
 }
 
 pub(crate) fn tombstones_key(user: &str) -> String {

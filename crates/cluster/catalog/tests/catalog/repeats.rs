@@ -1,14 +1,27 @@
 //! Late copies of requests that name no claim, and new requests that have the same words.
 
-use contrail_catalog::{Choice, Error, Sender};
+use std::time::{Duration, SystemTime};
+
+use contrail_catalog::{Choice, Entry, Error, Sender};
+use contrail_testkit::open_bug;
+use futures::TryStreamExt;
 use futures::future::maybe_done;
+use object_store::ObjectStore;
+use object_store::path::Path;
+use tokio::runtime::Runtime;
 
 use crate::fixture::{Fixture, Sample, hold, user};
+use crate::hesitant::CLOCK_ERROR;
 use crate::races::take_step;
 
 /// Whatever is sent with it comes on one connection, which is accepted now.
 fn connect(name: Option<&str>) -> Choice {
-    Choice { sender: Some(Sender::accepted_now()), ..name.into() }
+    Choice { sender: Some(Sender::accepted(SystemTime::now())), ..name.into() }
+}
+
+async fn notes(fixture: &Fixture) -> Vec<Path> {
+    let objects = fixture.store.list(Some(&"served".into()));
+    objects.map_ok(|object| object.location).try_collect().await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -57,6 +70,27 @@ async fn nor_does_a_copy_whose_node_stands_still_at_any_step() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_take_a_claim_whose_hold_has_refused_the_repeat() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (sample, ada) = (Sample::new(1), user("ada"));
+    sample.upload(catalog).await.unwrap();
+    for steps in 0.. {
+        let mut late = Box::pin(maybe_done(catalog.delete(sample.id, connect(None), &ada)));
+        for _ in 0..steps {
+            take_step(&mut late).await;
+        }
+        if catalog.list().await.unwrap().is_empty() {
+            return;
+        }
+        catalog.change_label(sample.id, None, &ada, &hold(true)).await.unwrap();
+        catalog.delete(sample.id, connect(None), &ada).await.unwrap_err();
+        let released = catalog.change_label(sample.id, None, &ada, &hold(false)).await.unwrap();
+        late.await;
+        assert_eq!(catalog.list().await.unwrap(), [released], "after {steps} steps");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_late_copy_of_a_change_undoes_no_later_one() {
     let Fixture { catalog, .. } = &Fixture::start().await;
     let (sample, ada) = (Sample::new(1), user("ada"));
@@ -77,6 +111,100 @@ async fn a_late_copy_of_a_change_undoes_no_later_one() {
     assert!(matches!(set_held(late.clone(), false).await, Err(Error::MayBeLate)));
     assert!(matches!(share(late, "everyone").await, Err(Error::MayBeLate)));
     assert_eq!(catalog.list().await.unwrap(), [latest]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_late_copy_does_harm_after_etcd_is_lost() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    let set_held =
+        async |choice, is_held| catalog.change_label(sample.id, choice, &ada, &hold(is_held)).await;
+    let late = connect(None);
+    sample.upload(catalog).await.unwrap();
+    catalog.delete(sample.id, connect(None), &ada).await.unwrap();
+    sample.upload(catalog).await.unwrap();
+    set_held(connect(None), false).await.unwrap();
+    set_held(connect(None), true).await.unwrap();
+
+    fixture.restore(Vec::new()).await;
+    catalog.rebuild().await.unwrap();
+    let outcome = set_held(late.clone(), false).await;
+    assert!(matches!(outcome, Err(Error::MayBeLate)), "{outcome:?}");
+    let released = set_held(connect(None), false).await.unwrap();
+    assert!(matches!(catalog.delete(sample.id, late, &ada).await, Err(Error::MayBeLate)));
+    assert_eq!(catalog.list().await.unwrap(), [released]);
+}
+
+/// Gives what is listed in the end, and the upload that the late copy must not take.
+async fn delete_late_through_a_node_whose_clock_is_ahead(
+    do_gateways_agree: bool,
+) -> (Vec<Entry>, Entry) {
+    const CLIENTS_WAIT: Duration = Duration::from_millis(1100);
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    sample.upload(catalog).await.unwrap();
+    let sender = Some(Sender::accepted(SystemTime::now() + CLOCK_ERROR));
+    tokio::time::sleep(CLIENTS_WAIT).await;
+    catalog.delete(sample.id, connect(None), &ada).await.unwrap();
+    if !do_gateways_agree {
+        let notes = notes(&fixture).await;
+        *fixture.store.backdated.lock().unwrap() = notes;
+    }
+    let newer = sample.upload(catalog).await.unwrap();
+    _ = catalog.delete(sample.id, Choice { sender, ..Choice::default() }, &ada).await;
+    (catalog.list().await.unwrap(), newer)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_copy_is_known_though_the_clocks_of_the_nodes_differ() {
+    let (listed, newer) = delete_late_through_a_node_whose_clock_is_ahead(true).await;
+    assert_eq!(listed, [newer]);
+}
+
+#[test]
+fn and_though_those_of_the_gateways_differ_too() {
+    open_bug("L7", "the newer upload is gone", || {
+        let history = delete_late_through_a_node_whose_clock_is_ahead(false);
+        let (listed, newer) = Runtime::new().unwrap().block_on(history);
+        assert_eq!(listed, [newer], "the newer upload is gone");
+    });
+}
+
+#[test]
+fn a_change_that_was_given_up_and_never_repeated_undoes_no_later_one() {
+    open_bug("L7", "the hold is gone", || {
+        let is_held = Runtime::new().unwrap().block_on(async {
+            let Fixture { catalog, .. } = &Fixture::start().await;
+            let (sample, ada, late) = (Sample::new(1), user("ada"), connect(None));
+            sample.upload(catalog).await.unwrap();
+            catalog.change_label(sample.id, connect(None), &ada, &hold(true)).await.unwrap();
+            _ = catalog.change_label(sample.id, late, &ada, &hold(false)).await;
+            catalog.describe(sample.id).await.unwrap().label.is_held
+        });
+        assert!(is_held, "the hold is gone");
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_stands_still_at_any_step_hides_no_note_from_its_own_connection() {
+    let mut fixture = Fixture::start().await;
+    let (sample, ada) = (Sample::new(1), user("ada"));
+    for steps in 0.. {
+        fixture.reset().await;
+        let (catalog, slow_path) = (&fixture.catalog, connect(None));
+        let mut first = Box::pin(maybe_done(catalog.delete(sample.id, slow_path.clone(), &ada)));
+        for _ in 0..steps {
+            take_step(&mut first).await;
+        }
+        if first.as_mut().output_mut().is_some() {
+            return;
+        }
+        catalog.delete(sample.id, connect(None), &ada).await.unwrap_err();
+        first.await;
+        sample.upload(catalog).await.unwrap();
+        let outcome = catalog.delete(sample.id, slow_path, &ada).await;
+        assert!(matches!(outcome, Err(Error::MayBeLate)), "after {steps} steps: {outcome:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -104,6 +232,7 @@ async fn the_notes_of_a_user_are_limited_and_a_forgotten_one_still_counts() {
         catalog.set_readers(sample.id, unknown, &ada, Vec::new()).await.unwrap_err();
     }
     assert!(fixture.back_up().await.len() < 100);
+    assert!(notes(&fixture).await.len() < 100);
     sample.upload(catalog).await.unwrap();
     assert!(matches!(catalog.delete(sample.id, late, &ada).await, Err(Error::MayBeLate)));
     catalog.delete(sample.id, connect(None), &ada).await.unwrap();

@@ -5,7 +5,7 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Bytes;
 use axum::extract::Request;
@@ -227,7 +227,7 @@ impl Connection {
         Arc::new(Connection {
             close,
             drain: CancellationToken::new(),
-            sender: Sender::accepted_now(),
+            sender: Sender::accepted(SystemTime::now()),
             state: Mutex::new(ConnectionState {
                 client,
                 active_at: Instant::now(),
