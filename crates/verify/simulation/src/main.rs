@@ -6,7 +6,7 @@ use clap::{Parser, ValueEnum};
 use contrail_simulation::{
     Broken, Burst, Crowd, Hindrance, Rival, Shape, Strategy, Upset, Victim, all_at_once, beside,
     burst, cramped, cramped_storm, follow_up, hindered, linked_storm, recovery, run_seeds,
-    saturated, storm, under_load,
+    saturated, steady, storm, under_load,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -49,6 +49,8 @@ enum Scenario {
     CrampedStorm,
     /// The same as the storm, with linking, linked queries and lost blocks.
     LinkedStorm,
+    /// Jobs of every class under load and faults that go on until they have ended.
+    Steady,
     /// What it costs a backward query that its summaries do not fit.
     CrampedBackward,
     /// The same for a forward one.
@@ -117,6 +119,7 @@ fn main() -> ExitCode {
         Scenario::Storm => storm(seed),
         Scenario::CrampedStorm => cramped_storm(seed),
         Scenario::LinkedStorm => linked_storm(seed),
+        Scenario::Steady => steady(seed),
         Scenario::PlannerCrash => recovery(seed, Victim::Planner),
         Scenario::CrampedBackward => cramped(seed, shape, Strategy::Backward, percent),
         Scenario::CrampedForward => cramped(seed, shape, Strategy::Forward, percent),

@@ -233,10 +233,10 @@ fn partition(cluster: &mut Cluster, lasting: Duration) {
     cluster.strike(Fault::Cut { from, to, cut, lasting });
 }
 
-fn pick<T: Clone>(random: &mut StdRng, choices: &[T]) -> T {
+pub(crate) fn pick<T: Clone>(random: &mut StdRng, choices: &[T]) -> T {
     choices.choose(random).expect("there is a choice").clone()
 }
 
-fn millis(random: &mut StdRng, choices: &[u64]) -> Duration {
+pub(crate) fn millis(random: &mut StdRng, choices: &[u64]) -> Duration {
     Duration::from_millis(pick(random, choices))
 }

@@ -39,8 +39,8 @@ use crate::{
     tuning::{
         BULK_COST_FACTOR, BULK_LASTS_MIN, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR,
         LIGHT_PASS_TICKS, LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS,
-        STARVED_AFTER, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
-        WIDE_READ_LASTS_MIN,
+        SET_BACK_DIVISOR, SET_BACK_LOSSES_MIN, STARVED_AFTER, SURVEY_LASTS, SUSPECT_AFTER,
+        TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE, WIDE_READ_LASTS_MIN,
     },
     units::Tick,
 };
@@ -104,6 +104,8 @@ struct JobEntry {
     pass_ticks: u64,
     /// Another planner had it, and what that one lost has yet to be planned again.
     is_inherited: bool,
+    /// The workers, planners and coordinators that were lost with some of its work.
+    losses: usize,
     /// The planner's serial number when it came.
     arrival: u64,
     /// Zero until the workers have been surveyed.
@@ -224,6 +226,7 @@ impl Planner {
             is_light: false,
             pass_ticks: 0,
             is_inherited: false,
+            losses: 0,
             arrival: context.next_serial(),
             dataflow: Dataflow::new(id, job.clone()),
             clients: BTreeMap::new(),
@@ -265,6 +268,7 @@ impl Planner {
         let Request { trace_taken, wants_epochs, casualties, .. } = request;
         if !job.clients.contains_key(&from) {
             self.workers.inherit(casualties, context);
+            job.losses = job.losses.max(job.job.attempt as usize + request.abandoned.len());
         }
         if job.job.is_link() {
             self.workers.quarantine.link_coordinator = Some(from);
@@ -380,8 +384,11 @@ impl Planner {
         self.claim_room(context);
         self.announce_own_tasks(context);
         let (jobs, cores) = (&self.jobs, self.workers.cores(context));
+        let set_back_from = SET_BACK_LOSSES_MIN.max(self.workers.order.len() / SET_BACK_DIVISOR);
         let jobs_for = |worker| {
-            jobs.iter().filter_map(|(&id, job)| job.order_for(id, worker, cores)).collect()
+            jobs.iter()
+                .filter_map(|(&id, job)| job.order_for(id, worker, cores, set_back_from))
+                .collect()
         };
         self.workers.send_orders(self.scope, jobs_for, context);
         for id in ids {
@@ -741,7 +748,13 @@ impl JobEntry {
         (self.tier(), self.ticket)
     }
 
-    fn order_for(&self, id: JobId, worker: NodeId, cores: u64) -> Option<JobOrder> {
+    fn order_for(
+        &self,
+        id: JobId,
+        worker: NodeId,
+        cores: u64,
+        set_back_from: usize,
+    ) -> Option<JobOrder> {
         let admission = match self.phase {
             JobPhase::Running => Admission::Granted,
             JobPhase::Asking(judge) if judge == worker => Admission::Ask,
@@ -758,6 +771,7 @@ impl JobEntry {
             ticket,
             is_cold,
             is_expensive,
+            is_set_back: self.losses >= set_back_from,
             cores,
             admission,
         })

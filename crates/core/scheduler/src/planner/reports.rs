@@ -112,7 +112,10 @@ impl Planner {
             let reason = reason.to_owned();
             self.note(Span::new(0, u64::MAX), Event::WorkerLost { worker, reason });
             for job in self.jobs.values_mut() {
-                job.dataflow.count_loss(worker, &mut self.workers);
+                if job.dataflow.has_work_at(worker, &self.workers) {
+                    job.losses += 1;
+                    job.dataflow.count_loss(&mut self.workers);
+                }
             }
         }
         self.workers.views[&worker].tasks.clone().into_iter().for_each(|id| self.lose_task(id));

@@ -11,6 +11,9 @@
 //! Slow restores make leases long, and many jobs may wait for one. So once a job is *neglected*, it is next, and the leases
 //! up to the end of its own have a larger part of the time.
 //!
+//! At the floor's pace a job may lose its work to failing machines as fast as it makes it. So the leases of a job that
+//! is *set back*, having lost a good part of its workers, have that larger part too.
+//!
 //! A task that runs in the gaps between quick jobs, and is killed by each, is *harried*. It counts as passed over even while it runs.
 //!
 //! Only the first job of a class and level can have the lease. Those behind it wait for it to end, as it will.
@@ -317,6 +320,8 @@ impl Worker {
 
     fn charge_lease(&mut self, is_overtaken: bool, now: Tick) {
         let has_turn = self.floor.has_turn();
+        let is_set_back =
+            self.floor.lease.as_ref().is_some_and(|lease| self.is_set_back(lease.job));
         let Floor { lease: Some(lease), credit, waits, next_ordinary_at, .. } = &mut self.floor
         else {
             return;
@@ -330,7 +335,7 @@ impl Worker {
         lease.ticks_lacking += u64::from(lease.tasks.iter().any(is_lacking));
         let cores = f64::from(self.limits.cores);
         // A job ends with its last task, so a turn on any core may delay it as much as a turn on all.
-        let (part, turn) = if is_overtaken || lease.is_hurried {
+        let (part, turn) = if is_overtaken || lease.is_hurried || is_set_back {
             (OVERTAKEN_FLOOR_PART, running as f64)
         } else {
             (FLOOR_PART, cores)
@@ -344,6 +349,10 @@ impl Worker {
                 now.max(*next_ordinary_at).after((spent / cores / FLOOR_PART) as u64 + 1);
         }
         *credit = cores.min(*credit + part * cores - spent);
+    }
+
+    fn is_set_back(&self, job: JobId) -> bool {
+        self.sessions.values().any(|one| one.jobs.get(&job).is_some_and(|claim| claim.is_set_back))
     }
 
     fn is_eligible(&self, candidate: &Candidate, now: Tick) -> bool {

@@ -103,6 +103,7 @@ struct Claim {
     tier_on_disk: (Class, u32),
     is_cold: bool,
     is_expensive: bool,
+    is_set_back: bool,
     /// See [`reads::width`].
     width: f64,
     is_admitted: bool,
@@ -360,7 +361,7 @@ impl Worker {
         if let Some(claim) = self.session(session).jobs.get_mut(&id) {
             let was_expensive = std::mem::replace(&mut claim.is_expensive, is_expensive);
             (claim.class, claim.tier, claim.is_cold) = (class, tier, is_cold);
-            claim.tier_on_disk = order.tier_on_disk;
+            (claim.tier_on_disk, claim.is_set_back) = (order.tier_on_disk, order.is_set_back);
             if admission == Admission::Granted {
                 (claim.is_admitted, claim.awaits_verdict) = (true, false);
             }
@@ -384,6 +385,7 @@ impl Worker {
                 ticket,
                 is_cold,
                 is_expensive,
+                is_set_back: order.is_set_back,
                 is_admitted,
                 awaits_verdict,
                 since,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use contrail_graph::{InMemory, Manifest, Objects, Read, read};
 use contrail_scheduler::{
-    Admission, Answer, Job, JobId, LinkOutcome, Method, NodeId, QueryId, Series,
+    Admission, Answer, Job, JobId, LinkOutcome, Method, NodeId, Progress, QueryId, Series,
 };
 use rand::{Rng, seq::IteratorRandom};
 
@@ -34,6 +34,22 @@ impl Graph {
 impl Cluster {
     /// Has `node` ask for the question's series to be linked, with this budget.
     pub fn link(&mut self, node: NodeId, question: &Question, bytes_max: u64) -> QueryId {
+        self.coordinate_link(node, question, bytes_max, Admission::Ask)
+    }
+
+    /// As its coordinator on `node` sees a link. `None` if that has ended, or the node is dead.
+    pub(crate) fn link_progress(&self, node: NodeId, link: QueryId) -> Option<Progress> {
+        let &(_, job) = self.links.iter().find(|(own, job)| (*own, job.query) == (node, link))?;
+        Some(self.nodes.get(&node)?.peer.progress(job))
+    }
+
+    pub(crate) fn coordinate_link(
+        &mut self,
+        node: NodeId,
+        question: &Question,
+        bytes_max: u64,
+        admission: Admission,
+    ) -> QueryId {
         let series = question.job.series;
         self.introduce(node, question);
         let query = QueryId(
@@ -41,7 +57,7 @@ impl Cluster {
                 ^ series.policy as u128,
         );
         let job = Arc::new(Job::link(series, self.layout_of(question), bytes_max));
-        let id = self.with_peer(node, |peer| peer.submit(query, job, Admission::Ask, 0));
+        let id = self.with_peer(node, |peer| peer.submit(query, job, admission, 0));
         if let Some(id) = id {
             self.links.insert((node, id));
             self.follow_link(node, id);

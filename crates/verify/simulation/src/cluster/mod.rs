@@ -53,6 +53,8 @@ pub struct Cluster {
     pub unread: BTreeSet<QueryId>,
     /// What the peers have decided, apart from routine.
     pub decisions: Vec<(Duration, QueryId, contrail_scheduler::Event)>,
+    /// Each planner that has given up a worker, with that worker.
+    pub(crate) given_up: Vec<[NodeId; 2]>,
     graphs: BTreeMap<Series, Graph>,
     /// The nodes that wait for a graph, each with its job.
     links: BTreeSet<(NodeId, JobId)>,
@@ -217,6 +219,7 @@ impl Cluster {
             costly_passes: BTreeMap::new(),
             unread: BTreeSet::new(),
             decisions: Vec::new(),
+            given_up: Vec::new(),
             graphs: BTreeMap::new(),
             links: BTreeSet::new(),
             now: Duration::ZERO,
@@ -459,6 +462,9 @@ impl Cluster {
             Effect::Event(query, event) => {
                 self.trace(format_args!("{id} decides for query {}: {event:?}", query.0 as u16));
                 self.tally.add(decision_name(&event), 1);
+                if let contrail_scheduler::Event::WorkerLost { worker, .. } = event {
+                    self.given_up.push([id, worker]);
+                }
                 if !event.is_routine()
                     || matches!(event, contrail_scheduler::Event::PlannerChosen { .. })
                 {

@@ -23,7 +23,8 @@ use super::{
     workers::Workers,
 };
 use crate::{
-    Blob, Job, JobId, Method, Stage, Stored, TaskId, job::Direction, tuning::CELLS_PLANNED_PER_TICK,
+    Blob, Job, JobId, Method, NodeId, Stage, Stored, TaskId, job::Direction,
+    tuning::CELLS_PLANNED_PER_TICK,
 };
 
 #[derive(Debug)]
@@ -151,6 +152,12 @@ impl Dataflow {
         let carried = self.carried.iter().flat_map(BTreeMap::values);
         let blobs = self.slots().flat_map(|slot| &slot.blobs).chain(carried);
         blobs.filter_map(Blob::stored)
+    }
+
+    pub(super) fn has_work_at(&self, worker: NodeId, workers: &Workers) -> bool {
+        let summaries = self.cells.iter().filter_map(|cell| cell.summary);
+        summaries.chain(self.files()).any(|file| file.node == worker)
+            || workers.assignments_at(worker).any(|one| one.job == self.id)
     }
 
     pub(super) fn has_outgrown_memory(&self) -> bool {

@@ -27,15 +27,12 @@ impl Dataflow {
         self.saving.losses >= LOSSES_BEFORE_SAVING
     }
 
-    /// Call it before the worker's tasks and files are erased.
-    pub(in crate::planner) fn count_loss(&mut self, worker: NodeId, workers: &mut Workers) {
+    /// For a worker that is lost with some of the job's work.
+    pub(in crate::planner) fn count_loss(&mut self, workers: &mut Workers) {
         if !self.job.is_link() || self.saves() {
             return;
         }
-        let summaries = self.cells.iter().filter_map(|cell| cell.summary);
-        let had_work = summaries.chain(self.files()).any(|file| file.node == worker)
-            || workers.assignments_at(worker).any(|one| one.job == self.id);
-        self.saving.losses += u32::from(had_work);
+        self.saving.losses += 1;
         if self.saves() {
             workers.events.push((self.id, Event::LinkSaves));
         }

@@ -1,0 +1,62 @@
+//! Load and faults that do not stop.
+
+use std::{collections::VecDeque, time::Duration};
+
+use contrail_query::Policy;
+use contrail_scheduler::{Limits, TICK};
+use contrail_simulation::{Cluster, Ending, Fault, Strategy, Subject, Tally, run_seeds, steady};
+use contrail_testkit::open_bug;
+
+const KILL_EVERY: Duration = Duration::from_secs(20);
+const DEADLINE: Duration = Duration::from_secs(600);
+
+#[test]
+fn every_job_ends_though_load_and_faults_go_on() {
+    let (tally, broken) = run_seeds(1..13, steady);
+    assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- steady --seed SEED");
+    assert!(tally.count("fault: crash") > 0 && tally.count("queries refused") > 0, "{tally}");
+}
+
+/// Asks an `index` query of so many core-seconds on four cores, each of which is killed when it is 80 s old.
+/// Two later queries of a better class are always under way, if the cluster `is_loaded`.
+fn ask_among_losses(seed: u64, seconds: u64, is_loaded: bool) -> Tally {
+    let mut cluster = Cluster::new(seed);
+    (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(seconds), 1.0);
+    (cluster.pace.lease, cluster.pace.downtime) = (Duration::ZERO, Duration::ZERO);
+    let mut victims = VecDeque::from(cluster.start([Limits::new(1, 800, 0); 4]));
+    let subject = Subject::with_checkpoints(&mut cluster.random, 600, 40);
+    let query = cluster
+        .submit(victims[0], &subject.whole_question(Policy::Index, Strategy::PruneThenForward));
+    let (narrow, mut kill_at) =
+        (subject.whole_question(Policy::Data, Strategy::Backward), KILL_EVERY);
+    while !cluster.run_until(5 * TICK, |cluster| cluster.ending(query).is_some()) {
+        assert!(cluster.now() < DEADLINE, "the query loses its work as fast as it makes it");
+        if is_loaded && cluster.running().len() < 3 {
+            // A query's class goes by the pace at which it is submitted.
+            let pace = std::mem::replace(&mut cluster.pace.replay, Duration::from_secs(20));
+            let twin = narrow.about_twin(&mut cluster.random);
+            cluster.submit(cluster.living()[0], &twin);
+            cluster.pace.replay = pace;
+        }
+        if cluster.now() >= kill_at {
+            let is_new = |node: &_| !victims.contains(node);
+            victims.extend(Vec::from_iter(cluster.living().into_iter().filter(is_new)));
+            cluster.strike(Fault::Crash(victims.pop_front().unwrap()));
+            kill_at += KILL_EVERY;
+        }
+    }
+    assert_eq!(cluster.ending(query), Some(Ending::Answered));
+    cluster.running().into_iter().for_each(|later| cluster.cancel(later));
+    cluster.finish(DEADLINE)
+}
+
+#[test]
+fn a_query_that_is_passed_over_ends_though_one_worker_after_another_is_lost() {
+    assert_eq!(run_seeds(0..3, |seed| ask_among_losses(seed, 50, true)).1, []);
+}
+
+#[test]
+fn so_does_one_that_needs_most_of_the_cluster_to_keep_up_with_its_losses() {
+    ask_among_losses(0, 150, false);
+    open_bug("Q341", "as fast as it makes it", || _ = ask_among_losses(0, 150, true));
+}
