@@ -6,4 +6,7 @@
 
 **Test.** `app/cli/tests/cluster_queries/audit.rs` `a_flood_of_requests_takes_only_its_users_part_of_the_store`, whose new part failed before.
 
+**What the fix broke.** It compared the readers before it wrote, and pinned no version. Of 16 removals at once, each of all readers but another one, eight passed: each put a reader back, and was logged in full.
+Repeated, that passes the budget without end. The catalog now shows the check the very label that it replaces. The same test has that race, and failed before.
+
 **Not a bug.** Nothing expires audit entries. The budget bounds each user's, honest work stays far below it, and a log that dropped entries by itself would allow reads with no trace. Removing them is the operator's choice.

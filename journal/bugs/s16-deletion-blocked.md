@@ -8,7 +8,7 @@ could not cancel it.
 **Fix.** It needs only that the other folder still has the length. Under the query of another user, the claim now goes at once: it is in no list, nobody can read it, and no query begins on it.
 Its folder is kept, for workers alone, until the queries that were running have ended. So they get their answers, and nobody can cancel them but their users and administrators.
 
-A deletion is still refused under a query that its sender could cancel, and an expiry under any. So one user cannot keep deleted bytes in the store with queries of their own.
+A deletion is still refused under a query that its sender could cancel, and an expiry under any. So one user cannot keep deleted bytes in the store with queries of their own, but for one that begins during the deletion, and then [the bytes still count](s321-own-query-keeps-deleted-bytes.md).
 
 **Tests.** `identity.rs` `relabelling_one_claim_does_not_keep_another_from_being_deleted`; `claims.rs` `a_deleted_run_is_kept_for_the_running_queries_of_others_and_for_nobody_else`;
 `stored_answers.rs` `anothers_query_keeps_no_owner_from_deleting_and_still_gets_its_answer`; `greedy_users.rs` `an_owner_cannot_cancel_the_query_of_a_reader`.

@@ -59,6 +59,9 @@ pub enum Error {
     InUse { recording: RecordingId, query: String },
     #[error("{0} is held; release it first")]
     Held(String),
+    /// By a check of the caller's, which gives the reason.
+    #[error("{0}")]
+    NoMoreReaders(String),
     #[error("the name {0} is taken")]
     NameTaken(String),
     #[error("{0}")]

@@ -7,6 +7,7 @@ use contrail_recording::RecordingId;
 use object_store::ObjectStoreExt;
 use serde::Serialize;
 
+use crate::quota::Room;
 use crate::repeats::Wish;
 use crate::state::{Folder, Seen, Stage, absent, encode, name_key, number_after, put};
 use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, Label, UploadId, User, layout};
@@ -103,8 +104,22 @@ impl Catalog {
         user: &User,
         readers: Vec<String>,
     ) -> Result<Entry, Error> {
-        let choice = choice.into();
-        let share = |label: &Label| Ok(Label { readers: Some(readers.clone()), ..label.clone() });
+        self.set_readers_if(id, choice.into(), user, readers, |_| Ok(())).await
+    }
+
+    /// The same, unless `check` refuses. It is shown the very label that is replaced, and so may be
+    /// called again if that changes meanwhile.
+    pub async fn set_readers_if(
+        &self,
+        id: RecordingId,
+        choice: Choice,
+        user: &User,
+        readers: Vec<String>,
+        check: impl Fn(&Label) -> Result<(), Error>,
+    ) -> Result<Entry, Error> {
+        let share = |label: &Label| {
+            check(label).map(|()| Label { readers: Some(readers.clone()), ..label.clone() })
+        };
         let relabel = async |folder, choice| self.relabel(folder, &choice, user, share).await;
         let changed = self.change_chosen((id, &choice), user, Wish::Readers(&readers), relabel);
         changed.await?.ok_or(Error::UnknownRecording(id))
@@ -145,13 +160,11 @@ impl Catalog {
                 if label.name != entry.label.name && self.is_taken(&label.name).await? {
                     return Err(Error::NameTaken(label.name));
                 }
-                self.check_room_for_label(user, &entry.label, &label).await?;
+                let room = self.check_room_for_label(user, &entry.label, &label).await?;
                 label.version = number_after(entry.label.version);
                 entry.label = label.clone();
-                if !self
-                    .replace_label(name, &folder, Folder { label, ..folder.value.clone() })
-                    .await?
-                {
+                let relabelled = Folder { label, ..folder.value.clone() };
+                if !self.replace_label(name, &folder, relabelled, room).await? {
                     continue;
                 }
             }
@@ -229,18 +242,19 @@ impl Catalog {
             label = self.with_free_name(name, &label).await?;
         }
         let adopted = Folder { label, aging_since: None, ..folder.value.clone() };
-        self.replace_label(name, folder, adopted).await.map(drop)
+        self.replace_label(name, folder, adopted, Room::default()).await.map(drop)
     }
 
-    /// False if the folder has changed, or a new name is taken.
+    /// False if the folder has changed, a new name is taken, or the room is in doubt.
     async fn replace_label(
         &self,
         name: UploadId,
         folder: &Seen<Folder>,
         relabelled: Folder,
+        Room { mut conditions, mut changes }: Room,
     ) -> Result<bool, Error> {
         let label = &relabelled.label;
-        let (mut conditions, mut changes) = (vec![folder.unchanged()], Vec::new());
+        conditions.push(folder.unchanged());
         let old_name = &folder.value.label.name;
         if folder.value.stage == Stage::Saved && label.name != *old_name {
             conditions.push(absent(&name_key(&label.name)));

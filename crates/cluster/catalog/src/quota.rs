@@ -1,15 +1,19 @@
 //! How much of etcd one user's recordings may take.
 //!
 //! Only a user's own requests are refused, so a rebuild restores whatever was acknowledged. The
-//! checks take no lock: requests that are under way together can each pass the limit by their own size.
+//! checks take no lock. etcd counts each user's additions, and one is made only if all those since its
+//! check leave room for it, however large they were. So requests conflict only near a limit.
 
+use contrail_etcd::{Compare, CompareOp, TxnOp};
 use contrail_settings::Limits;
 
-use crate::state::{Folder, ListedFolder, Stage, encode, tombstones_key};
+use crate::state::{Folder, ListedFolder, Stage, additions_key, encode, tombstones_key};
 use crate::uploading::Contents;
 use crate::{Catalog, Error, Label, UploadId, User};
 
 const LABEL_BYTES_PER_RECORDING: usize = 1 << 10;
+/// With the longest name, labels and readers.
+const WEIGHT_MAX: u64 = 40;
 /// Every request about a recording reads all the claims on it, whoever made them.
 const COPIES_PER_USER_MAX: usize = 16;
 /// Runs that were given the same first inputs have those lengths in common, and are no copies.
@@ -32,6 +36,21 @@ impl Quota {
     }
 }
 
+/// The catalog as a user's limits see it.
+pub(crate) struct Holdings {
+    /// Of all users, but none that is doomed.
+    pub(crate) folders: Vec<ListedFolder>,
+    /// How many the user had made before the folders were read.
+    additions: i64,
+}
+
+/// For the transaction that takes what a check has allowed. The default is for one that takes nothing.
+#[derive(Default)]
+pub(crate) struct Room {
+    pub(crate) conditions: Vec<Compare>,
+    pub(crate) changes: Vec<TxnOp>,
+}
+
 impl Catalog {
     /// For a label of the user's own that is to change.
     pub(crate) async fn check_room_for_label(
@@ -39,10 +58,10 @@ impl Catalog {
         user: &User,
         old: &Label,
         new: &Label,
-    ) -> Result<(), Error> {
+    ) -> Result<Room, Error> {
         match weight(new).saturating_sub(weight(old)) {
-            0 => Ok(()),
-            added => self.check_weight(user, &self.live_folders().await?, added),
+            0 => Ok(Room::default()),
+            added => self.check_weight(user, &self.holdings(user).await?, added),
         }
     }
 
@@ -71,7 +90,7 @@ impl Catalog {
                 return Err(Error::OverQuota(reason));
             }
         }
-        if is_length { self.check_room_for_length(user, upload).await } else { Ok(()) }
+        if is_length { self.check_room_for_length(user, (upload, folder)).await } else { Ok(()) }
     }
 
     /// For a new upload. `own` is all the user's folders. Deleting one is never refused, so each
@@ -91,8 +110,14 @@ impl Catalog {
         Err(Error::TooManyTombstones { user: user.name.clone(), limit })
     }
 
+    pub(crate) async fn holdings(&self, user: &User) -> Result<Holdings, Error> {
+        let counter = self.etcd.get(&additions_key(&user.name)).await?;
+        let additions = counter.map_or(0, |counter| counter.version());
+        Ok(Holdings { additions, folders: self.live_folders().await? })
+    }
+
     /// Those that are not doomed.
-    pub(crate) async fn live_folders(&self) -> Result<Vec<ListedFolder>, Error> {
+    async fn live_folders(&self) -> Result<Vec<ListedFolder>, Error> {
         let mut folders = self.folders().await?;
         folders.retain(|(_, folder)| folder.value.stage != Stage::Doomed);
         Ok(folders)
@@ -100,9 +125,13 @@ impl Catalog {
 
     /// Counting them all reads the whole catalog, so a run does that only at every so many of its
     /// lengths. All of a user's runs together can thereby reach twice the quota.
-    async fn check_room_for_length(&self, user: &User, upload: UploadId) -> Result<(), Error> {
-        let stride = (self.quota.lengths / self.quota.recordings.max(1)).max(1);
-        if !self.count_lengths(upload).await?.is_multiple_of(stride) {
+    async fn check_room_for_length(
+        &self,
+        user: &User,
+        (upload, folder): (UploadId, &Folder),
+    ) -> Result<(), Error> {
+        let of_this_run = self.count_lengths(upload).await?;
+        if of_this_run < folder.lengths_allowed {
             return Ok(());
         }
         let mut lengths = 0;
@@ -117,6 +146,16 @@ impl Catalog {
                 user.name, self.quota.lengths
             )));
         }
+        let stride = (self.quota.lengths / self.quota.recordings.max(1)).max(1);
+        self.allow_lengths(upload, of_this_run.saturating_add(stride)).await
+    }
+
+    /// If the folder changes meanwhile, its next length only counts again.
+    async fn allow_lengths(&self, upload: UploadId, lengths_allowed: u64) -> Result<(), Error> {
+        if let Some(folder) = self.folder(upload).await?.filter(|folder| folder.value.can_grow()) {
+            let allowed = Folder { lengths_allowed, ..folder.value.clone() };
+            self.change([folder.unchanged()], [folder.replace(&allowed)]).await?;
+        }
         Ok(())
     }
 
@@ -125,14 +164,14 @@ impl Catalog {
     pub(crate) fn check_weight(
         &self,
         user: &User,
-        live_folders: &[ListedFolder],
+        holdings: &Holdings,
         added: u64,
-    ) -> Result<(), Error> {
+    ) -> Result<Room, Error> {
         if user.administrator {
-            return Ok(());
+            return Ok(Room::default());
         }
         let (mut held, mut of_all) = (0, 0);
-        for (_, folder) in live_folders {
+        for (_, folder) in &holdings.folders {
             let weight = weight(&folder.value.label);
             held += if folder.value.label.owner == user.name { weight } else { 0 };
             of_all += weight;
@@ -146,12 +185,25 @@ impl Catalog {
                 self.capacity
             )
         } else {
-            return Ok(());
+            let of_pool = stays_free.unwrap_or(0).saturating_sub(held + added) / 2;
+            return Ok(holdings.room(user, of_pool.min(self.quota.recordings - held - added)));
         };
         Err(Error::OverQuota(format!(
             "the recordings of {} count as {held}, and {limit}",
             user.name
         )))
+    }
+}
+
+impl Holdings {
+    /// For an addition after which the user could still add a weight of `spare`.
+    fn room(&self, user: &User, spare: u64) -> Room {
+        let key = additions_key(&user.name);
+        let too_many = self.additions + (spare / WEIGHT_MAX) as i64 + 1;
+        Room {
+            conditions: vec![Compare::version(&*key, CompareOp::Less, too_many)],
+            changes: vec![TxnOp::put(key, "", None)],
+        }
     }
 }
 

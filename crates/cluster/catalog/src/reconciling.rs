@@ -11,6 +11,7 @@ use futures::future::{BoxFuture, Shared, lazy};
 use moka::future::Cache;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::quota::Room;
 use crate::state::{Folder, Seen, Stage};
 use crate::uploading::Contents;
 use crate::verdicts::Extent;
@@ -230,7 +231,7 @@ impl Catalog {
         let label = self.read(&name.label()).await?;
         // A recording is worth more than its label.
         let label = label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
-        self.register(name, &Folder::new(None, label)).await
+        self.register(name, &Folder::new(None, label), Room::default()).await.map(drop)
     }
 
     /// Catches up with a deletion that only the store remembers.

@@ -206,15 +206,16 @@ impl Catalog {
         Ok(None)
     }
 
-    /// Unfinished uploads count too.
+    /// Unfinished uploads count too, and so does what is deleted but kept for the owner's queries.
     async fn bytes_held_by(&self, owner: &str) -> Result<u64, Error> {
         if let Some(bytes) = self.space.bytes_by_user.get(owner).await {
             return Ok(bytes);
         }
-        let mut bytes = 0;
+        let (mut bytes, kept) = (0, self.kept_for(owner).await?);
         for (name, folder) in self.folders().await? {
             let folder = &folder.value;
-            if folder.label.owner != owner || folder.stage == Stage::Doomed {
+            let is_given_up = folder.stage == Stage::Doomed && !kept.contains(&name);
+            if folder.label.owner != owner || is_given_up {
                 continue;
             }
             let has_tails = folder.has_grown && self.has_tails(name).await?;

@@ -12,6 +12,7 @@ use contrail_recording::{Facts, Prefix, RecordingId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::quota::Room;
 use crate::{Catalog, Error};
 
 /// `UPLOAD`: a [`Folder`].
@@ -29,6 +30,8 @@ const PINS: &str = "/contrail/catalog/pins/";
 pub(crate) const KEPT: &str = "/contrail/catalog/kept/";
 /// `USER`: nothing. The key's version counts the user's folders that were doomed.
 const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
+/// `USER`: nothing. The key's version counts the changes that added to the user's recordings or labels.
+const ADDITIONS: &str = "/contrail/catalog/additions/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
 const CHECKS: &str = "/contrail/catalog/checks/";
 /// `NUMBER`: whether a witness has vouched for etcd, under a lease. They are the next keys after
@@ -113,6 +116,9 @@ pub(crate) struct Folder {
     /// Greater after each acknowledgement or heartbeat.
     #[serde(default)]
     pub(crate) renewal: u64,
+    /// How many lengths the run may have before all of its owner's are counted again.
+    #[serde(default)]
+    pub(crate) lengths_allowed: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,6 +204,24 @@ impl Catalog {
         Ok(self.etcd.list(PINS).await?.iter().filter_map(recording).collect())
     }
 
+    /// The doomed folders that are kept for queries of this user.
+    pub(crate) async fn kept_for(&self, user: &str) -> Result<HashSet<UploadId>, Error> {
+        let kept = self.etcd.list(KEPT).await?;
+        if kept.is_empty() {
+            return Ok(HashSet::new());
+        }
+        let pins = self.etcd.list(PINS).await?;
+        let own = pins.iter().filter(|pin| pin.value() == user.as_bytes());
+        let queried = HashSet::<&str>::from_iter(
+            own.filter_map(|pin| pin.key_str().ok()?.strip_prefix(PINS)?.split('/').next()),
+        );
+        let folder = |kept: &KeyValue| {
+            let (recording, folder) = kept.key_str().ok()?.strip_prefix(KEPT)?.split_once('/')?;
+            folder.parse().ok().filter(|_| queried.contains(recording))
+        };
+        Ok(kept.iter().filter_map(folder).collect())
+    }
+
     /// Whether commands would already take `name` for some recording: by its name or by its ID.
     pub(crate) async fn is_taken(&self, name: &str) -> Result<bool, Error> {
         if name.is_empty() || self.etcd.get(&name_key(name)).await?.is_some() {
@@ -239,10 +263,16 @@ impl Catalog {
         self.all_folders.get(read).await?.iter().map(decoded).collect()
     }
 
-    /// Does nothing if the folder is known already.
-    pub(crate) async fn register(&self, name: UploadId, folder: &Folder) -> Result<(), Error> {
-        let key = folder_key(name);
-        self.change([absent(&key)], [put(key, folder)]).await.map(drop)
+    /// False if the folder is known already, or the room is in doubt.
+    pub(crate) async fn register(
+        &self,
+        name: UploadId,
+        folder: &Folder,
+        Room { mut conditions, mut changes }: Room,
+    ) -> Result<bool, Error> {
+        conditions.push(absent(&folder_key(name)));
+        changes.push(put(folder_key(name), folder));
+        self.change(conditions, changes).await
     }
 
     /// False if a condition failed, which it also does when etcd applied the change twice.
@@ -319,6 +349,7 @@ impl Folder {
             is_dated: true,
             aging_since: None,
             renewal: 0,
+            lengths_allowed: 0,
         }
     }
 
@@ -371,6 +402,10 @@ pub(crate) fn kept_key(id: RecordingId, folder: UploadId) -> String {
 
 pub(crate) fn tombstones_key(user: &str) -> String {
     format!("{TOMBSTONES}{user}")
+}
+
+pub(crate) fn additions_key(user: &str) -> String {
+    format!("{ADDITIONS}{user}")
 }
 
 pub(crate) fn growth_key(folder: UploadId) -> String {

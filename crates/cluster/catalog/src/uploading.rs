@@ -59,8 +59,25 @@ impl Catalog {
         {
             return Ok(entry.folder);
         }
-        let folders = self.live_folders().await?;
-        let mut own = folders.clone();
+        let (upload, folder) = (UploadId::random(), Folder::new(recording, label));
+        for _ in 0..ATTEMPTS_MAX {
+            if let Some(upload) = self.resume_or_register(user, upload, &folder).await? {
+                return Ok(upload);
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// `None` means: look again.
+    async fn resume_or_register(
+        &self,
+        user: &User,
+        upload: UploadId,
+        new: &Folder,
+    ) -> Result<Option<UploadId>, Error> {
+        let (recording, label) = (new.recording, &new.label);
+        let holdings = self.holdings(user).await?;
+        let mut own = holdings.folders.clone();
         own.retain(|(_, folder)| folder.value.label.owner == user.name);
         let open = Vec::from_iter(own.iter().filter(|(_, folder)| folder.value.stage.is_open()));
         let resumes = |folder: &Folder| {
@@ -69,17 +86,17 @@ impl Catalog {
                 && folder.label.name == label.name
                 && folder.label.tags == label.tags
         };
-        if let Some((upload, _)) = open.iter().find(|(_, folder)| resumes(&folder.value)) {
-            return Ok(*upload);
+        // The try before may have worked, though etcd said otherwise.
+        let found = open.iter().find(|(name, folder)| *name == upload || resumes(&folder.value));
+        if let Some((name, _)) = found {
+            return Ok(Some(*name));
         }
         if open.len() >= OPEN_UPLOADS_PER_USER_MAX {
             return Err(Error::TooManyUploads(open.len()));
         }
-        self.check_weight(user, &folders, weight(&label))?;
+        let room = self.check_weight(user, &holdings, weight(label))?;
         self.check_room_for_tombstone(user, &own).await?;
-        let upload = UploadId::random();
-        self.register(upload, &Folder::new(recording, label)).await?;
-        Ok(upload)
+        Ok(self.register(upload, new, room).await?.then_some(upload))
     }
 
     /// Chunks that need not be sent again. Of a very large upload, these are only the first.

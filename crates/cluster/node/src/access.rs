@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, SavedRecording, Token};
-use contrail_catalog::{Entry, UploadId};
+use contrail_catalog::{Entry, Label, UploadId};
 use contrail_engine::QueryId;
 use contrail_recording::RecordingId;
 use moka::future::Cache;
@@ -65,8 +65,12 @@ impl AccessControl {
 
     /// A claim as the API shows it, with the readers that are in force.
     pub(crate) fn show(&self, entry: Entry) -> SavedRecording {
-        let readers = entry.label.readers.as_ref().unwrap_or(&self.default_readers).clone();
+        let readers = self.readers_of(&entry.label).to_vec();
         saved(entry, readers)
+    }
+
+    pub(crate) fn readers_of<'a>(&'a self, label: &'a Label) -> &'a [String] {
+        label.readers.as_ref().unwrap_or(&self.default_readers)
     }
 
     pub(crate) async fn remember(&self, query: QueryId, origin: Origin) {

@@ -1,10 +1,11 @@
 //! The audit log loses no request, and cannot be made to fill the store.
 
-use contrail_api::{AuditEntry, ClaimChange, ClaimChoice, ErrorCode};
-use contrail_client::Client;
+use contrail_api::{AuditEntry, ClaimChange, ClaimChoice, ErrorCode, Readers, RecordingList};
+use contrail_client::{Client, Method};
 use contrail_launcher::testing::TestCluster;
+use contrail_recording::RecordingId;
 use contrail_settings::{SPACE_REPORTS_PREFIX, SpaceReport};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use object_store::memory::InMemory;
 use tokio::task::block_in_place;
 
@@ -62,6 +63,7 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
         mallory.set_readers(own, &claim, &readers).await
     };
     share(&["ann", "bob"]).await.unwrap();
+    let (crowded, crowd) = shared_with_a_crowd(&site, &mallory).await;
 
     let is_refused = async |client: &Client, number: u32| {
         let reply = get(client, &format!("/v1/tokens?{number}{}", "\\".repeat(2040))).await;
@@ -76,6 +78,7 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
     mallory.cancel(&query).await.unwrap();
     assert_eq!(code(share(&["ann", "cy"]).await), ErrorCode::StoreFull);
     assert_eq!(share(&["ann"]).await.unwrap()[0].readers, ["user:ann"]);
+    of_removals_that_race_none_puts_a_reader_back(&mallory, crowded, &crowd).await;
     for held in [true, false] {
         let change = ClaimChange { held: Some(held), ..ClaimChange::default() };
         assert_eq!(mallory.change_claim(own, &claim, &change).await.unwrap().held, held);
@@ -93,4 +96,29 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
     assert!(refusals.map(|entry| entry.action.request.len()).all(|length| length < 100));
     assert!(logged.iter().any(|entry| entry.action.request.starts_with("DELETE /v1/recordings")));
     assert!(logged.iter().any(|entry| entry.action.detail.as_deref() == Some("readers: user:ann")));
+}
+
+async fn shared_with_a_crowd(site: &Site, owner: &Client) -> (RecordingId, Vec<String>) {
+    let (recording, copy) = (site.record_echo(3).await.parse().unwrap(), InMemory::new());
+    site.client.download(recording, &copy, &|_, _| ()).await.unwrap();
+    owner.upload(&copy, "crowded", &|_, _| ()).await.unwrap();
+    let crowd = Vec::from_iter((0..16).map(|number| format!("user:reader-{number}")));
+    owner.set_readers(recording, &ClaimChoice::default(), &crowd).await.unwrap();
+    (recording, crowd)
+}
+
+/// Each keeps another one of the crowd, so all but the first would add a reader. They give no version.
+async fn of_removals_that_race_none_puts_a_reader_back(
+    owner: &Client,
+    recording: RecordingId,
+    crowd: &[String],
+) {
+    let path = format!("/v1/recordings/{recording}/readers");
+    let keep_only = async |reader: &String| {
+        let body = Readers { readers: vec![reader.clone()] };
+        owner.json::<RecordingList>(|node| node.request(Method::PUT, &path).json(&body)).await
+    };
+    let mut refusals = join_all(crowd.iter().map(keep_only)).await;
+    refusals.retain(Result::is_err);
+    assert_eq!(Vec::from_iter(refusals.into_iter().map(code)), [ErrorCode::StoreFull; 15]);
 }

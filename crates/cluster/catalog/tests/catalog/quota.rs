@@ -2,13 +2,15 @@
 
 use std::sync::atomic::Ordering;
 
-use contrail_catalog::{Error, LabelChange, Quota, Shelf, User};
+use contrail_catalog::{Catalog, Error, LabelChange, Quota, Shelf, User};
 use contrail_etcd::{Txn, TxnOp};
 use contrail_store::ChunkCache;
 use futures::TryStreamExt;
+use futures::future::{FusedFuture, join_all, maybe_done, try_join_all};
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::fixture::{Fixture, Sample, named, user};
+use crate::races::take_step;
 
 fn is_refused<T>(outcome: Result<T, Error>) -> bool {
     matches!(outcome, Err(Error::OverQuota(_)))
@@ -77,6 +79,53 @@ async fn a_user_has_only_so_many_lengths_but_loses_none_that_was_acknowledged() 
     for length in [&run[0], &run[1], &run[4], &other[0]] {
         length.assert_whole(catalog).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_that_begin_together_pass_no_limit_together() {
+    let fixture = Fixture::start().await;
+    let begin_many = async |catalog: Catalog, name: &str| {
+        let (owner, label) = (user(name), named("run"));
+        let outcomes = join_all((0..100).map(|_| catalog.begin(&owner, &label, None))).await;
+        100 - outcomes.into_iter().map(is_refused).filter(|is_refused| *is_refused).count()
+    };
+    assert_eq!(begin_many(fixture.catalog.clone().with_capacity(8), "eve").await, 4);
+    let quota = Quota { recordings: 3, lengths: 100 };
+    assert_eq!(begin_many(fixture.catalog.clone().with_quota(quota), "mallory").await, 3);
+
+    // Far from a limit they do not get in each other's way.
+    let (ada, label) = (user("ada"), named("run"));
+    try_join_all((0..100).map(|_| fixture.catalog.begin(&ada, &label, None))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_do_labels_that_grow_together() {
+    let fixture = Fixture::start().await;
+    let catalog = &fixture.catalog.clone().with_quota(Quota { recordings: 9, lengths: 100 });
+    let (samples, ada) = (Vec::from_iter((1..=8).map(Sample::new)), user("ada"));
+    for sample in &samples {
+        sample.upload(catalog).await.unwrap();
+    }
+    let grow = |sample: &Sample| catalog.set_readers(sample.id, None, &ada, long_readers(6));
+    let outcomes = join_all(samples.iter().map(grow)).await;
+    assert_eq!(outcomes.into_iter().map(is_refused).filter(|is_refused| *is_refused).count(), 7);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lengths_that_are_saved_together_skip_no_count_of_their_users_lengths() {
+    let fixture = Fixture::start().await;
+    // A run counts them at every third of its own.
+    let catalog = &fixture.catalog.clone().with_quota(Quota { recordings: 1, lengths: 3 });
+    let run = Sample::lengths(0, 5);
+    let upload = run[0].begin_run(catalog).await;
+    run[1].send(catalog, upload).await.unwrap();
+    run[3].send_chunks(catalog, upload).await;
+    let mut fourth = Box::pin(maybe_done(run[3].finish(catalog, upload)));
+    take_step(&mut fourth).await;
+    assert!(!fourth.is_terminated());
+    run[2].send(catalog, upload).await.unwrap();
+    fourth.await;
+    assert!(is_refused(run[4].send(catalog, upload).await));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,15 +2,17 @@
 
 use std::time::{Duration, Instant};
 
-use contrail_catalog::Error;
+use contrail_catalog::{Error, exists, pin, unpin};
 use contrail_etcd::{MEMBERS_PREFIX, Txn, TxnOp};
 use contrail_recording::ChunkHash;
 use contrail_settings::{SPACE_REPORTS_PREFIX, SpaceReport};
 use contrail_store::is_full;
 use futures::TryStreamExt;
+use futures::future::maybe_done;
 use object_store::ObjectStoreExt;
 
 use crate::fixture::{Fixture, Sample, named, user};
+use crate::races::take_step;
 
 const SIZE_BYTES: u64 = 100 << 20;
 
@@ -80,6 +82,36 @@ async fn tiny_chunks_make_a_large_user_by_what_they_take_of_the_store() {
     report(&fixture, 75).await;
     assert!(matches!(sample.claim(catalog, "eve", "more").await, Err(Error::Full(_))));
     sample.claim(catalog, "bob", "run").await.unwrap();
+}
+
+/// A deletion is refused under its sender's query, but one can begin on an earlier length meanwhile.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_run_counts_for_its_owner_while_a_query_of_their_own_keeps_it() {
+    let fixture = Fixture::start().await;
+    let (catalog, run, sample) = (&fixture.catalog, Sample::lengths(0, 2), Sample::new(1));
+    let apply =
+        async |change: TxnOp| fixture.etcd.txn(Txn::new().and_then([change])).await.unwrap();
+    let upload = run[0].begin_run(catalog).await;
+    run[1].send(catalog, upload).await.unwrap();
+    fixture.add_tiny_chunks(upload, 3000).await;
+    let ada = user("ada");
+    let mut deletion = Box::pin(maybe_done(catalog.delete(run[1].id, None, &ada)));
+    while !catalog.list().await.unwrap().is_empty() {
+        take_step(&mut deletion).await;
+    }
+    assert!(fixture.etcd.txn(Txn::new().when([exists(run[0].id)])).await.unwrap().succeeded());
+    apply(pin(run[0].id, "q", "ada")).await;
+    apply(pin(run[0].id, "r", "eve")).await;
+    deletion.await;
+    report(&fixture, 75).await;
+    assert!(matches!(sample.claim(catalog, "ada", "more").await, Err(Error::Full(_))));
+
+    // Another user's query cannot keep her from uploading.
+    apply(unpin(run[0].id, "q")).await;
+    while let Err(error) = sample.claim(catalog, "ada", "more").await {
+        assert!(matches!(error, Error::Full(_)), "{error}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -253,18 +253,20 @@ async fn set_readers(
 ) -> Result<Json<RecordingList>, ApiError> {
     check_readers(&readers)?;
     let (id, user) = (parse("recording ID", &id)?, user(caller));
-    let mut is_worth_logging = true;
-    if let Some(over_budget) = audit.over_budget.clone() {
-        let claim = node.storage.catalog.choose(id, &choice, &user).await.map_err(refusal)?;
-        let old = node.access.show(claim).readers;
-        if adds_readers(&old, &readers) {
-            return Err(over_budget);
+    let detail = format!("readers: {}", readers.join(" "));
+    audit.amend(|action| action.detail = Some(detail.clone()));
+    let check = |label: &Label| {
+        let Some(over_budget) = &audit.over_budget else { return Ok(()) };
+        let old = node.access.readers_of(label);
+        if adds_readers(old, &readers) {
+            return Err(Error::NoMoreReaders(over_budget.message.clone()));
         }
-        is_worth_logging = adds_readers(&readers, &old);
-    }
-    let detail = is_worth_logging.then(|| format!("readers: {}", readers.join(" ")));
-    audit.amend(|action| action.detail = detail);
-    let entry = node.storage.catalog.set_readers(id, choice, &user, readers).await;
+        let removes_any = adds_readers(&readers, old);
+        audit.amend(|action| action.detail = removes_any.then(|| detail.clone()));
+        Ok(())
+    };
+    let entry =
+        node.storage.catalog.set_readers_if(id, choice, &user, readers.clone(), check).await;
     Ok(Json(RecordingList { recordings: vec![node.access.show(entry.map_err(refusal)?)] }))
 }
 
@@ -322,9 +324,10 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         | Error::Damaged { .. } => ErrorCode::BadRecording,
         Error::DamagedRun { .. } => ErrorCode::DamagedRun,
         Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
-        Error::Full(_) | Error::OverQuota(_) | Error::TooManyTombstones { .. } => {
-            ErrorCode::StoreFull
-        }
+        Error::Full(_)
+        | Error::OverQuota(_)
+        | Error::NoMoreReaders(_)
+        | Error::TooManyTombstones { .. } => ErrorCode::StoreFull,
         Error::NotOwner(_) | Error::NoClaim(_) => ErrorCode::Forbidden,
         Error::InUse { .. } | Error::Held(_) => ErrorCode::RecordingInUse,
         Error::NameTaken(_) => ErrorCode::NameTaken,
