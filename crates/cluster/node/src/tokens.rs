@@ -4,8 +4,8 @@
 //! it nor the first administrator's hash in the settings can bring it back.
 //!
 //! Each node checks tokens against its own copy of the whole table. Every write also changes one
-//! version key, and a node reads that key one call at a time. So strangers cannot load etcd, however
-//! many tokens they try.
+//! version key, and a node reads that key one call at a time, and only so often for unknown tokens. So
+//! strangers cannot load etcd, however many tokens they try.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
@@ -29,6 +29,8 @@ const ID_LENGTH: usize = 16;
 const USER_LENGTH_MAX: usize = 64;
 /// How long a node trusts what it read, and so how long a revocation can take to reach it.
 const TRUST_FOR: Duration = Duration::from_secs(2);
+/// A token that the copy lacks waits until the last read is this old.
+const UNKNOWN_TOKEN_PAUSE: Duration = Duration::from_millis(50);
 const FIRST_ADMINISTRATOR: &str = "administrator";
 const DEFAULT_VALID_SECONDS: u32 = 90 * 86_400;
 /// Signing on once more ends a user's oldest session, which bounds the table.
@@ -96,7 +98,7 @@ impl Tokens {
             return Ok(token);
         }
         // The token may have been issued a moment ago, through another node.
-        find(self.copy_as_of(now).await?).ok_or_else(|| {
+        find(self.copy_after_pause(now, UNKNOWN_TOKEN_PAUSE).await?).ok_or_else(|| {
             ApiError::new(ErrorCode::Unauthenticated, "the token is unknown or revoked")
         })
     }
@@ -185,20 +187,29 @@ impl Tokens {
     }
 
     pub(crate) async fn revoke(&self, id: &str) -> Result<Token, ApiError> {
-        self.withdraw(id, |entry| entry.is_signed_out = false).await
-    }
-
-    pub(crate) async fn sign_out(&self, id: &str) -> Result<Token, ApiError> {
-        self.withdraw(id, |entry| entry.is_signed_out |= !entry.token.revoked).await
-    }
-
-    async fn withdraw(&self, id: &str, note_why: fn(&mut Entry)) -> Result<Token, ApiError> {
-        let unknown = || ApiError::new(ErrorCode::UnknownToken, format!("there is no token {id}"));
         let copy = self.copy_as_of(Instant::now()).await?;
-        let mut entry = copy.by_id.get(id).ok_or_else(unknown)?.clone();
-        note_why(&mut entry);
+        let entry = copy.by_id.get(id).ok_or_else(|| unknown(id))?.clone();
+        self.withdraw(Entry { is_signed_out: false, ..entry }, Vec::new()).await
+    }
+
+    /// Changes nothing of a token that has been revoked, be it meanwhile.
+    pub(crate) async fn sign_out(&self, id: &str) -> Result<Token, ApiError> {
+        let found = self.etcd.get(&key(id)).await.map_err(unavailable)?;
+        let found = found.ok_or_else(|| unknown(id))?;
+        let mut entry: Entry = decode(&found)?;
+        entry.is_signed_out |= !entry.token.revoked;
+        // An entry changes only by being revoked or forgotten, so the token is of no use either way.
+        let unchanged = Compare::mod_revision(key(id), CompareOp::Equal, found.mod_revision());
+        self.withdraw(entry, vec![unchanged]).await
+    }
+
+    async fn withdraw(
+        &self,
+        mut entry: Entry,
+        conditions: Vec<Compare>,
+    ) -> Result<Token, ApiError> {
         entry.token.revoked = true;
-        self.write(&entry, Vec::new(), Vec::new()).await?;
+        self.write(&entry, conditions, Vec::new()).await?;
         self.copy_as_of(Instant::now()).await?;
         Ok(entry.token)
     }
@@ -219,12 +230,24 @@ impl Tokens {
         self.copy.lock().unwrap().clone()
     }
 
-    /// All who wait for their turn here are served by the next read.
     async fn copy_as_of(&self, moment: Instant) -> Result<TableCopy, ApiError> {
+        self.copy_after_pause(moment, Duration::ZERO).await
+    }
+
+    /// All who wait for their turn here are served by the next read, which begins at least `pause`
+    /// after the last.
+    async fn copy_after_pause(
+        &self,
+        moment: Instant,
+        pause: Duration,
+    ) -> Result<TableCopy, ApiError> {
         let _turn = self.refreshing.lock().await;
         let old = self.copy();
         if let Some(fresh) = old.clone().filter(|copy| copy.true_at >= moment) {
             return Ok(fresh);
+        }
+        if let Some(left) = old.as_ref().and_then(|old| pause.checked_sub(old.true_at.elapsed())) {
+            tokio::time::sleep(left).await;
         }
         let true_at = Instant::now();
         let version = self.etcd.get(VERSION_KEY).await.map_err(unavailable)?;
@@ -268,13 +291,20 @@ fn check_name(user: &str) -> Result<(), ApiError> {
     Ok(())
 }
 
+fn unknown(id: &str) -> ApiError {
+    ApiError::new(ErrorCode::UnknownToken, format!("there is no token {id}"))
+}
+
 fn key(id: &str) -> String {
     format!("{PREFIX}{id}")
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{future::poll_fn, pin::pin, task::Poll};
+
     use contrail_launcher::testing::TestCluster;
+    use futures::future::{FusedFuture, maybe_done};
 
     use super::*;
 
@@ -325,6 +355,44 @@ mod tests {
             tokens.sign_out(&token.id).await.unwrap();
             assert!(tokens.stops_work(&token.id).await.unwrap());
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_sign_out_that_is_held_up_at_any_step_undoes_no_revocation() {
+        let (_cluster, tokens) = &start().await;
+        let elsewhere = Tokens::new(tokens.etcd.clone(), &tokens.first.hash);
+        for steps in 0.. {
+            let id = issue(tokens, 86_400).await.token.id;
+            let (mut sign_out, mut steps_left) = (pin!(maybe_done(tokens.sign_out(&id))), steps);
+            let hold_up = poll_fn(|context| match steps_left {
+                0 => Poll::Ready(()),
+                _ => {
+                    steps_left -= 1;
+                    sign_out.as_mut().poll(context)
+                }
+            });
+            hold_up.await;
+            let has_ended = sign_out.is_terminated();
+            elsewhere.revoke(&id).await.unwrap();
+            sign_out.await;
+            tokens.list().await.unwrap();
+            assert!(tokens.stops_work(&id).await.unwrap(), "after {steps} steps");
+            if has_ended {
+                break;
+            }
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn guessed_tokens_make_a_node_read_etcd_only_so_often() {
+        let (_cluster, tokens) = &start().await;
+        let mut reads = Vec::new();
+        for _ in 0..10 {
+            tokens.check(&Secret::generate()).await.unwrap_err();
+            reads.push(tokens.copy().unwrap().true_at);
+        }
+        let gaps = Vec::from_iter(reads.windows(2).map(|pair| pair[1] - pair[0]));
+        assert!(gaps.iter().all(|gap| *gap >= UNKNOWN_TOKEN_PAUSE), "{gaps:?}");
     }
 
     #[tokio::test(flavor = "multi_thread")]

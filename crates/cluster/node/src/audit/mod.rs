@@ -26,7 +26,8 @@ use crate::queries::unix_milliseconds;
 use crate::quota::Permit;
 use crate::stored::encode;
 
-const STORE_INTERVAL: Duration = Duration::from_secs(5);
+/// An entry may wait for two writes beside this, and must be in the store within five seconds.
+const STORE_INTERVAL: Duration = Duration::from_secs(4);
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
 const TEXT_BYTES_MAX: usize = 2 << 10;
 /// What an entry takes besides its texts.
@@ -198,7 +199,9 @@ impl Round {
 mod tests {
     use std::path::Path;
 
+    use futures::StreamExt;
     use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
     use crate::quota::{FairPool, Quotas};
@@ -243,6 +246,21 @@ mod tests {
         let entries = read_all(&log).await;
         assert_eq!(entries.len(), flood + 2);
         assert_eq!(entries.iter().find(|entry| entry.action.user == "ann").unwrap().count, 3);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_entry_that_just_misses_a_round_is_in_the_store_within_five_seconds() {
+        let (spool, pool) = (tempfile::tempdir().unwrap(), pool());
+        let wait_put_per_call = Duration::from_millis(400);
+        let config = ThrottleConfig { wait_put_per_call, ..ThrottleConfig::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+        let log = AuditLog::new("alpha".into(), store.clone(), spool.path().into());
+        record(&log, &pool, "ann", "in time".into()).unwrap();
+        let mut storing = std::pin::pin!(log.keep_storing());
+        assert!(futures::poll!(&mut storing).is_pending());
+        record(&log, &pool, "ann", "too late".into()).unwrap();
+        _ = tokio::time::timeout(Duration::from_secs(5), storing).await;
+        assert_eq!(store.list(None).count().await, 2);
     }
 
     #[tokio::test]
