@@ -169,7 +169,9 @@ impl Resources {
             .with_context(|| format!("cannot keep summaries in {}", self.cache.display()))
     }
 
+    /// Also fits this process's allocator to the memory, as every engine needs.
     pub(crate) fn config(&self) -> Config {
+        contrail_executor::tune_front_allocator(self.memory_bytes());
         let cores = self.jobs.count().get().try_into().unwrap_or(u32::MAX);
         let cache = Some(self.cache.clone()).filter(|folder| folder != "none" && folder != "");
         Config {

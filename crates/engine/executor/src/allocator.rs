@@ -1,22 +1,37 @@
-//! How much freed memory stays in an executor, where it counts against the limit.
+//! How much freed memory stays in an executor or in a command, where it counts against a limit.
 //!
 //! Memory that is kept saves the page faults of its next use. Left alone, glibc keeps more the more
 //! it has freed, and knows no limit. `journal/memory-limit.md` has the measurements.
 //!
-//! Both functions do nothing in an executor that is only a thread. The heap is then its host's, and
+//! An executor's two functions do nothing if it is only a thread. The heap is then its host's, and
 //! trimming it after every task would lock all the other threads out of it.
 #![cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "glibc has only a C interface"))]
 
 use crate::child::is_executor_process;
 
+/// The least and the greatest size from which glibc gives a block a mapping of its own.
+const OWN_MAPPING_MIN: u64 = 128 << 10;
+const OWN_MAPPING_MAX: u64 = 32 << 20;
+/// Each of a front's many threads keeps a few blocks of an answer's text, of 2 MiB each. With this
+/// much memory, the front's own part has room for that.
+const AMPLE_BYTES: u64 = 16 << 30;
+
+/// For a front that has `memory_bytes` together with its executors.
+pub fn tune_front_allocator(memory_bytes: u64) {
+    if memory_bytes < AMPLE_BYTES {
+        unmap_freed_blocks_from(OWN_MAPPING_MIN);
+    }
+}
+
 /// Lets the allocator keep a few percent of `limit_bytes`. Call it whenever the limit changes.
 pub fn tune_allocator(limit_bytes: u64) {
-    if !is_executor_process() {
-        return;
+    if is_executor_process() {
+        unmap_freed_blocks_from((limit_bytes / 64).clamp(OWN_MAPPING_MIN, OWN_MAPPING_MAX));
     }
-    // A block of this size or more has a mapping of its own, and leaves when it is freed. The
-    // bounds are glibc's default and its greatest.
-    let own_mapping_from = (limit_bytes / 64).clamp(128 << 10, 32 << 20) as libc::c_int;
+}
+
+fn unmap_freed_blocks_from(bytes: u64) {
+    let own_mapping_from = bytes as libc::c_int;
     #[cfg(target_env = "gnu")]
     // SAFETY: these take no pointers, and change only where later blocks come from.
     unsafe {

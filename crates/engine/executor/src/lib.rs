@@ -14,7 +14,7 @@ mod process;
 mod sandbox;
 mod usage;
 
-pub use allocator::{release_memory, tune_allocator};
+pub use allocator::{release_memory, tune_allocator, tune_front_allocator};
 pub use child::{Channel, enter};
 pub use frame::Frame;
 pub use front::{Executor, Exit, Launcher};

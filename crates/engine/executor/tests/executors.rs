@@ -251,6 +251,37 @@ async fn an_executor_that_floods_its_memory_is_stopped_near_the_limit() {
     }
 }
 
+/// Stops the front, and only then lets the executor go on. Prints the executor's MiB once it has
+/// taken 256 or is stopped again.
+const WITHOUT_THE_FRONT: &str = r#"
+    trap 'kill -CONT $PPID' EXIT
+    all_stopped() { ! grep -h '^State' /proc/$1/task/*/status | grep -qv stopped; }
+    mebibytes() { awk '/^RssAnon/ { print int($2 / 1024) }' /proc/$1/status; }
+    kill -STOP $PPID
+    until all_stopped $PPID; do sleep 0.01; done
+    kill -CONT $1
+    until all_stopped $1 || [ $(mebibytes $1) -ge 256 ] || [ $SECONDS -ge 60 ]; do sleep 0.01; done
+    mebibytes $1
+"#;
+
+#[test]
+fn an_executor_keeps_to_its_limit_while_the_front_alone_is_paused() {
+    let test = async {
+        let executor = probe().await;
+        let id = executor.process_id().unwrap().to_string();
+        ask(&executor, "echo", None).await.unwrap();
+        executor.set_memory_limit(64 * MIB);
+        executor.suspend();
+        eventually("it has stopped", || status(&id)[0] == "T").await;
+        order(&executor, "hold 300", None).await;
+        let held = Command::new("bash").args(["-c", WITHOUT_THE_FRONT, "bash", &id]).output();
+        let held: u64 = str::from_utf8(&held.unwrap().stdout).unwrap().trim().parse().unwrap();
+        assert!(held < 256, "it took {held} MiB with a limit of 64");
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    contrail_testkit::open_bug("S323", "with a limit of 64", || runtime.block_on(test));
+}
+
 #[test]
 fn a_mapping_is_resident_only_while_all_its_pages_are_cached() {
     let mut file = tempfile::tempfile().unwrap();

@@ -85,6 +85,17 @@ fn memory_bounds_the_engines_whole_process() {
     }
 }
 
+/// Gigabytes of text pass through the command, in blocks that any of its threads may take and free.
+#[test]
+fn memory_bounds_a_long_answer_from_a_graph() {
+    let folder = generated("routing", "3e9");
+    folder.write("q.json", "{}");
+    folder.ok("contrail link rec --jobs 4");
+    let query = weighed("query rec --spec q.json --jobs 4 --memory 128MiB");
+    let peak: u64 = folder.ok(&format!("TOKIO_WORKER_THREADS=32 {query}")).parse().unwrap();
+    assert!(peak <= 128, "{peak} MiB");
+}
+
 /// This query's files take over 300 MiB where there is room.
 #[test]
 fn memory_bounds_the_files_too_where_they_are_kept_in_memory() {
