@@ -20,6 +20,10 @@ pub const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const ELECTION_SPAN: Duration = Duration::from_millis(1500);
 const HEDGE_IN_ELECTION: Duration = Duration::from_millis(100);
 const HEDGE_AFTER_ELECTION: Duration = Duration::from_millis(500);
+/// While answers are slow, further copies wait this many times as long as those took, up to the limit. Otherwise
+/// an etcd that has once fallen behind would get ten copies of each call, and stay behind.
+const HEDGE_PER_LATENCY: u32 = 2;
+const HEDGE_WHEN_SLOW_MAX: Duration = Duration::from_secs(1);
 /// Long enough for an election and a second try at it.
 const CALL_DEADLINE: Duration = Duration::from_secs(5);
 /// The rest between rounds once every member has answered with an error.
@@ -31,6 +35,8 @@ pub(crate) struct Members {
     preferred: Arc<AtomicUsize>,
     /// How many calls have been answered.
     answers: Arc<AtomicU64>,
+    /// How long the winning copies of the latest calls took, in milliseconds. Each quick one halves it.
+    latency: Arc<AtomicU64>,
     is_silent: watch::Sender<bool>,
 }
 
@@ -42,6 +48,7 @@ impl Members {
             clients: clients.into(),
             preferred,
             answers: Arc::default(),
+            latency: Arc::default(),
             is_silent: watch::Sender::new(false),
         }
     }
@@ -61,8 +68,8 @@ impl Members {
         let first = self.preferred.load(Relaxed);
         let attempt = |number: usize| {
             let member = (first + number) % self.clients.len();
-            let response = request(self.clients[member].clone());
-            async move { (member, response.await) }
+            let (sent_at, response) = (Instant::now(), request(self.clients[member].clone()));
+            async move { (member, sent_at, response.await) }
         };
         let mut pending = FuturesUnordered::from_iter([attempt(0)]);
         let mut sent = 1;
@@ -71,9 +78,10 @@ impl Members {
         loop {
             tokio::select! {
                 biased;
-                Some((member, response)) = pending.next() => match response.map_err(classify) {
+                Some((member, sent_at, response)) = pending.next() => match response.map_err(classify) {
                     Ok(value) => {
                         self.answers.fetch_add(1, Relaxed);
+                        self.note_latency(sent_at.elapsed());
                         self.set_silent(false);
                         if member != first {
                             self.preferred.store(member, Relaxed);
@@ -97,11 +105,22 @@ impl Members {
                     }
                     pending.push(attempt(sent));
                     sent += 1;
-                    let is_early = start.elapsed() < ELECTION_SPAN;
-                    next_at = Instant::now() + if is_early { HEDGE_IN_ELECTION } else { HEDGE_AFTER_ELECTION };
+                    next_at = Instant::now() + self.pause_between_copies(start.elapsed());
                 }
             }
         }
+    }
+
+    /// For a call that has been repeated already, and has lasted for `age`.
+    fn pause_between_copies(&self, age: Duration) -> Duration {
+        let usual = if age < ELECTION_SPAN { HEDGE_IN_ELECTION } else { HEDGE_AFTER_ELECTION };
+        let latency = Duration::from_millis(self.latency.load(Relaxed));
+        (latency * HEDGE_PER_LATENCY).clamp(usual, HEDGE_WHEN_SLOW_MAX)
+    }
+
+    fn note_latency(&self, latency: Duration) {
+        let milliseconds = latency.min(HEDGE_WHEN_SLOW_MAX).as_millis() as u64;
+        self.latency.store(milliseconds.max(self.latency.load(Relaxed) / 2), Relaxed);
     }
 
     fn set_silent(&self, is_silent: bool) {
@@ -128,5 +147,65 @@ fn classify(error: etcd_client::Error) -> Error {
 impl std::fmt::Debug for Members {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{} etcd members", self.clients.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    async fn members() -> Members {
+        Members::new(vec![Client::connect(["http://127.0.0.1:1"], None).await.unwrap(); 3])
+    }
+
+    /// Returns how many copies a call sent, if one that is sent so long after its start takes so long.
+    async fn copies(members: &Members, takes: impl Fn(Duration) -> Duration) -> usize {
+        let (start, sent) = (Instant::now(), AtomicUsize::new(0));
+        let request = |_| {
+            sent.fetch_add(1, Relaxed);
+            let answer = sleep(takes(start.elapsed()));
+            async {
+                answer.await;
+                Ok(())
+            }
+        };
+        members.call(request).await.unwrap();
+        sent.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_etcd_is_not_flooded_with_copies() {
+        let members = members().await;
+        copies(&members, |_| SECOND).await;
+        for _ in 0..10 {
+            assert_eq!(copies(&members, |_| SECOND).await, 2);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_member_is_passed_over_as_soon_after_slow_answers() {
+        let members = members().await;
+        copies(&members, |_| SECOND).await;
+        let start = Instant::now();
+        copies(&members, |at| if at.is_zero() { CALL_DEADLINE } else { Duration::ZERO }).await;
+        assert!(start.elapsed() < HEDGE_AFTER + HEDGE_IN_ELECTION);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn once_it_is_quick_again_a_call_ends_soon_after_each_election() {
+        let members = members().await;
+        copies(&members, |_| SECOND).await;
+        for _ in 0..5 {
+            copies(&members, |_| Duration::ZERO).await;
+        }
+        for _ in 0..3 {
+            let start = Instant::now();
+            copies(&members, |at| if at < SECOND { CALL_DEADLINE } else { Duration::ZERO }).await;
+            assert!(start.elapsed() <= SECOND + HEDGE_IN_ELECTION);
+        }
     }
 }
