@@ -11,4 +11,4 @@ There they filled the window of 2 to 6 recordings with 15 to 25. The larger link
 
 **Cost.** A class that is full of sunk jobs takes two more recordings, whose jobs wait behind those. Nothing is refused that was accepted before.
 
-**What is left.** Links that nobody asked for, and that are too large to be lookups, compete for those places on equal terms with one that somebody asked for.
+**What was left.** The pile itself, and links that nobody asked for taking those two places: see [Q300](q300-unasked-links-pile-up.md).

@@ -7,6 +7,6 @@ and queries and links went from one coordinator to the next.
 
 **Fix.** A node notes how long its winning copies took. While that is long, the third copy and later ones wait twice as long, up to a second (`etcd/src/failover.rs`). The second still goes after 250 ms, so a silent member is passed over as soon as before.
 
-**Test.** `failover.rs` `a_slow_etcd_is_not_flooded_with_copies`: nine copies before, and two now.
+**Test.** `failover.rs` `a_slow_etcd_is_not_flooded_with_copies`: nine copies before, and two now. In ten minutes of the same campaign, at a higher load, etcd then kept its leader. That is one run, and does not prove the cause.
 
 **Cost.** If etcd loses its leader just after it has been slow, a call may end up to 0.9 s later than it did.

@@ -27,6 +27,8 @@ pub struct Job {
     pub attempt: u32,
     /// Its last coordinators were lost while it got no further, so it begins on two nodes.
     pub is_suspect: bool,
+    /// It is a link that follows a query or an upload, so nobody waits for it.
+    pub is_unasked: bool,
     pub user: UserId,
     pub(crate) sources: Span,
     pub(crate) sinks: Span,
@@ -236,8 +238,20 @@ impl Job {
         [sources, sinks]: [Span; 2],
         best_class: Class,
     ) -> Job {
-        let (attempt, is_suspect, user) = Default::default();
-        Job { series, layout, query, method, attempt, is_suspect, user, sources, sinks, best_class }
+        let (attempt, is_suspect, is_unasked, user) = Default::default();
+        Job {
+            series,
+            layout,
+            query,
+            method,
+            attempt,
+            is_suspect,
+            is_unasked,
+            user,
+            sources,
+            sinks,
+            best_class,
+        }
     }
 
     /// The only part of the run that can matter.

@@ -310,7 +310,18 @@ impl Engine {
         recording: RecordingId,
         policy: Policy,
     ) -> Result<Run, Failure> {
-        self.start_link(id, recording, policy, Admission::Ask).await?.admitted().await
+        self.start_link(id, (recording, policy), Admission::Ask, false).await?.admitted().await
+    }
+
+    /// The same for a link that nobody waits for. It is refused while a few like it are under way, and gives way to
+    /// the others.
+    pub async fn admit_unasked_link(
+        &self,
+        id: QueryId,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<Run, Failure> {
+        self.start_link(id, (recording, policy), Admission::Ask, true).await?.admitted().await
     }
 
     /// Replays what a length adds to its growing run, so that queries on the run find the summaries.
@@ -328,18 +339,20 @@ impl Engine {
         id: QueryId,
         recording: RecordingId,
         policy: Policy,
+        is_unasked: bool,
     ) -> Result<Run, Failure> {
-        self.start_link(id, recording, policy, Admission::Granted).await
+        self.start_link(id, (recording, policy), Admission::Granted, is_unasked).await
     }
 
     async fn start_link(
         &self,
         id: QueryId,
-        recording: RecordingId,
-        policy: Policy,
+        (recording, policy): (RecordingId, Policy),
         admission: Admission,
+        is_unasked: bool,
     ) -> Result<Run, Failure> {
-        let job = jobs::link(&self.0, (recording, self.asker(admission)), policy).await?;
+        let mut job = jobs::link(&self.0, (recording, self.asker(admission)), policy).await?;
+        job.is_unasked = is_unasked;
         if !self.needs_link(recording, policy).await? {
             return Ok(Run::idle(self, id));
         }

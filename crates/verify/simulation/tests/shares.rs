@@ -119,6 +119,46 @@ fn a_short_link_ends_within_two_minutes_beside_a_long_index_query() {
     assert!(wait < seconds(120), "it waited {wait:?}");
 }
 
+/// Steady narrow queries, and for a minute a link each second that nobody has asked for. If its `replay` takes under a
+/// second it is admitted as a lookup, but slow restores make it sink.
+fn flooded_with_links(seed: u64, replay: Duration) -> (Cluster, Vec<NodeId>, Vec<Asker>) {
+    let (mut cluster, nodes) = cluster(seed, 8, 1);
+    cluster.pace.restore = Duration::from_millis(500);
+    let mut others = askers(&mut cluster, 3, 0, seconds(8));
+    let mut linked = question(&spanning(&mut cluster), seed);
+    for &node in nodes.iter().cycle().take(60) {
+        (cluster.pace.replay, linked) = (replay, linked.about_twin(&mut cluster.random));
+        cluster.link_unasked(node, &linked);
+        keep_asking(&mut cluster, &mut others, seconds(1), |_| false);
+    }
+    (cluster, nodes, others)
+}
+
+/// Each job costs every worker some messages in every tick, even while it only waits.
+#[test]
+fn links_that_nobody_asked_for_do_not_pile_up() {
+    check(4, |seed| {
+        let (cluster, _, _) = flooded_with_links(seed, Duration::from_millis(900));
+        let links = cluster.links_under_way();
+        assert!(links <= 6, "{links} links are under way");
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_link_that_is_asked_for_ends_beside_a_flood_of_others() {
+    check(4, |seed| {
+        let replay = [Duration::from_millis(900), seconds(2)][seed as usize % 2];
+        let (mut cluster, nodes, mut others) = flooded_with_links(seed, replay);
+        cluster.pace.replay = seconds(2);
+        let linked = question(&spanning(&mut cluster), seed);
+        cluster.link(nodes[0], &linked, u64::MAX);
+        let has_ended = |cluster: &Cluster| cluster.graph(linked.job.series).is_some();
+        assert!(keep_asking(&mut cluster, &mut others, seconds(90), has_ended), "it starves");
+        cluster.finish(DEADLINE)
+    });
+}
+
 #[test]
 fn a_task_that_needs_all_the_memory_gets_it_beside_steady_narrow_queries() {
     check(6, |seed| {

@@ -8,7 +8,7 @@ use contrail_engine::Launcher;
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
 use contrail_query::{Policy, Query, Range, Selector, Term};
-use contrail_recording::{Listener, Message, Messages, Options, record_continuously};
+use contrail_recording::{Listener, Message, Messages, Options, RecordingId, record_continuously};
 use contrail_settings::{Limits, NodeSettings};
 use contrail_testkit::echo_elf;
 use contrail_workload::Guest;
@@ -87,19 +87,37 @@ async fn views_that_wait_for_a_replay_keep_no_other_view_out() {
     assert!(!stuck.iter().any(|view| view.is_finished()));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_link_behind_a_query_does_not_make_its_users_next_query_busy() {
+async fn has_link(client: &Client, id: RecordingId) -> bool {
+    let graphs = client.graphs(id).await.unwrap().graphs;
+    graphs.iter().any(|graph| graph.state != GraphState::Absent)
+}
+
+/// Ann may run one query, and the long link of the first recording takes her second share. The second recording is small.
+async fn site_with_long_link() -> (Site, Client, RecordingId, String) {
     let site = Site::with_limits(1, Limits { queries_per_user: 1, ..Limits::default() }).await;
     let id = site.generate(Guest::Routing, 1_000_000_000, 1).await.recording.id();
-    let (small, (query, expected), ann) =
-        (site.record_echo(1).await, echo(1), user(&site, "ann").await);
+    let (small, ann) = (site.record_echo(1).await, user(&site, "ann").await);
     let sinks = Selector { terms: vec![Term { events: Range::only(30), ..Term::EVERYTHING }] };
     let first = Query { sinks, policy: Policy::Index, ..Query::default() };
     ended(&ann, &ann.submit(&id.to_string(), &first).await.unwrap().id).await;
-    let has_link = async || {
-        let graphs = ann.graphs(id).await.unwrap().graphs;
-        graphs.iter().any(|graph| graph.state != GraphState::Absent)
-    };
-    eventually("a link follows", has_link).await;
+    eventually("a link follows", async || has_link(&ann, id).await).await;
+    (site, ann, id, small)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_behind_a_query_does_not_make_its_users_next_query_busy() {
+    let ((_site, ann, _, small), (query, expected)) = (site_with_long_link().await, echo(1));
     assert_answer(&ann, &ann.submit(&small, &query).await.unwrap().id, &expected).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_that_finds_no_room_behind_its_query_begins_once_there_is_some() {
+    let ((_site, ann, long, small), (query, expected)) = (site_with_long_link().await, echo(1));
+    assert_answer(&ann, &ann.submit(&small, &query).await.unwrap().id, &expected).await;
+    let graphs = ann.graphs(long).await.unwrap().graphs;
+    for link in graphs.iter().filter_map(|graph| graph.link.as_ref()) {
+        ann.cancel(link).await.unwrap();
+    }
+    let small = small.parse().unwrap();
+    eventually("the second link begins", async || has_link(&ann, small).await).await;
 }

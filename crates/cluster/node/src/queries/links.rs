@@ -1,6 +1,7 @@
 //! Starting and ending links. In all else a link is a saved query whose answer is empty.
 
-use std::sync::Arc;
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, Token};
@@ -12,13 +13,32 @@ use tokio::time::sleep;
 use super::Queries;
 use super::coordinator::explain;
 use super::query_store::{Claim, QuerySnapshot, QueryStore};
-use super::record::{Record, Share};
+use super::record::{Record, Share, unix_milliseconds};
 use super::submit::busy;
 
 /// How soon a link ends after its recording has been deleted.
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A stopped link's last tasks may still be writing, so its saved results are deleted once more after this long.
 const LAST_WRITES_TAKE: Duration = Duration::from_secs(10);
+/// A link behind a query that finds no room asks again after about each of these many seconds.
+const RETRY_PAUSE_SECONDS: [f64; 8] = [2.0, 4.0, 8.0, 15.0, 30.0, 60.0, 60.0, 60.0];
+const WAITING_LINKS_MAX: usize = 256;
+
+/// The links behind this node's queries that wait for room. They are not saved, and cost the workers nothing.
+#[derive(Debug, Default)]
+pub(super) struct WaitingLinks(Mutex<HashSet<(RecordingId, Policy)>>);
+
+impl WaitingLinks {
+    /// False if it waits already, or too many others do.
+    fn enter(&self, link: &Record) -> bool {
+        let mut links = self.0.lock().unwrap();
+        links.len() < WAITING_LINKS_MAX && links.insert((link.recording, link.query.policy))
+    }
+
+    fn leave(&self, link: &Record) {
+        self.0.lock().unwrap().remove(&(link.recording, link.query.policy));
+    }
+}
 
 #[derive(Debug, PartialEq)]
 pub(super) enum LinkEnd {
@@ -110,7 +130,7 @@ impl Queries {
     }
 
     /// Takes the run of a query that has no more use for it. If the query lacked a graph, its user
-    /// starts a link. Should that be refused, the next query tries again.
+    /// starts a link. Should that find no room for some minutes, the next query tries again.
     pub(super) fn link_after(self: &Arc<Self>, query: &Record, run: Run) {
         let wanted = run.missing_graph().filter(|_| self.parts.limits.link_after_queries);
         let Some(recording) = wanted else { return };
@@ -119,11 +139,37 @@ impl Queries {
         let (queries, link) =
             (self.clone(), Record { by_administrator, token, share: Share::UNASKED, ..link });
         tokio::spawn(async move {
-            if let Err(error) = queries.link_if_needed(link).await {
+            let mut outcome = queries.link_if_needed(link.clone()).await.map(drop);
+            drop(run);
+            if is_busy(&outcome) && queries.waiting_links.enter(&link) {
+                let retries = queries.parts.leave.run_until_cancelled(queries.retry_link(&link));
+                outcome = retries.await.unwrap_or(outcome);
+                queries.waiting_links.leave(&link);
+            }
+            if let Err(error) = outcome {
                 tracing::info!(%error, "no link follows the query");
             }
-            drop(run);
         });
+    }
+
+    /// Returns the last outcome.
+    async fn retry_link(self: &Arc<Self>, link: &Record) -> Result<(), ApiError> {
+        let mut outcome = Ok(());
+        for seconds in RETRY_PAUSE_SECONDS {
+            // Those that were refused together must not return together.
+            sleep(Duration::from_secs_f64(seconds * rand::random_range(0.5..1.5))).await;
+            if let Some(token) = &link.token
+                && self.parts.tokens.stops_work(token).await == Ok(true)
+            {
+                break;
+            }
+            let link = Record { submitted_unix_milliseconds: unix_milliseconds(), ..link.clone() };
+            outcome = self.link_if_needed(link).await.map(drop);
+            if !is_busy(&outcome) {
+                break;
+            }
+        }
+        outcome
     }
 
     /// Returns once a link's recording has been deleted. For a query it never returns.
@@ -183,4 +229,8 @@ impl Queries {
         }
         self.start(link).await.map(Some)
     }
+}
+
+fn is_busy(outcome: &Result<(), ApiError>) -> bool {
+    outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Busy)
 }

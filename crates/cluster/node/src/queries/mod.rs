@@ -70,6 +70,7 @@ pub(crate) use self::coordinator::explain as api_error;
 use self::door::Door;
 use self::key_checks::KeyChecks;
 use self::leases::Leases;
+use self::links::WaitingLinks;
 pub(crate) use self::local::LocalQueries;
 use self::quarantine::Quarantine;
 pub(crate) use self::query_store::{PAGE_MEMORY_BYTES, unknown_query};
@@ -106,6 +107,7 @@ pub(crate) struct Queries {
     quarantine: Quarantine,
     answer_sizes: AnswerSizes,
     broken_rows: BrokenRows,
+    waiting_links: WaitingLinks,
     /// Held while this node coordinates a query that may be killing its coordinators.
     suspect_slot: Arc<Semaphore>,
     lingering_room: Semaphore,
@@ -146,6 +148,7 @@ impl Queries {
             quarantine: Quarantine::default(),
             answer_sizes: AnswerSizes::new(),
             broken_rows: BrokenRows::new(),
+            waiting_links: WaitingLinks::default(),
             suspect_slot: Arc::new(Semaphore::new(1)),
             metrics,
         })

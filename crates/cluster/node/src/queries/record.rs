@@ -135,6 +135,9 @@ impl Record {
         let engine = engine.for_user(&self.user);
         match self.kind {
             JobKind::Query => engine.admit(id, recording, query, self.source()).await,
+            JobKind::Link if self.share.is_unasked() => {
+                engine.admit_unasked_link(id, recording, query.policy).await
+            }
             JobKind::Link => engine.admit_link(id, recording, query.policy).await,
         }
     }
@@ -147,7 +150,9 @@ impl Record {
                 let attempt = (self.attempts, self.failures.lost().len() >= DEATHS_TO_QUARANTINE);
                 engine.resume(id, attempt, recording, query, self.source()).await
             }
-            JobKind::Link => engine.resume_link(id, recording, query.policy).await,
+            JobKind::Link => {
+                engine.resume_link(id, recording, query.policy, self.share.is_unasked()).await
+            }
         }
     }
 

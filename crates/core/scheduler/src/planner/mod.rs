@@ -494,7 +494,7 @@ impl Planner {
             job.ticket = last_ticket.saturating_add(1);
         }
         let first = self.workers.live().map(|(worker, _)| worker).min().unwrap_or(context.id);
-        let is_local = job.class == Class::Lookup || job.job.is_one_task();
+        let is_local = (job.class == Class::Lookup && !job.job.is_unasked) || job.job.is_one_task();
         let judge = if is_local && self.workers.is_live(context.id) { context.id } else { first };
         let verdict = match job.phase {
             JobPhase::Surveying(Admission::Granted) => Some(true),
@@ -562,7 +562,8 @@ impl Planner {
                 let usual = seconds_for(unsealed).max(spent / BULK_COST_FACTOR);
                 level_of(usual / cores)
             }
-            _ => level_of(size),
+            // A link that somebody waits for goes ahead of those of its size that nobody does.
+            _ => level_of(size) + u32::from(job.job.is_unasked),
         };
         let is_expensive = match job.job.method {
             Method::Read { .. } if job.job.best_class == Class::Lookup => class != Class::Lookup,

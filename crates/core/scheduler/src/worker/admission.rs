@@ -8,6 +8,9 @@
 //! A job that sinks to this class counts too, but this gate cannot stop such jobs from coming. So they never take
 //! a window's least places.
 //!
+//! Nor do links that nobody has asked for. One follows each first query, and queries leave them far less time than
+//! they need. So only a few are admitted, whatever class they begin in.
+//!
 //! There is a window for each thing that makes a later job wait: jobs, recordings to replay, and expensive reads
 //! of a graph. What a read costs shows only as it runs, so a new one counts by the latest that were like it.
 //! That is only a guess, and the first seconds of an overload look just like bad luck. So a read that would have no cores
@@ -31,7 +34,8 @@ use crate::{
         DOUBT_LASTS_MAX, JOB_WIDTH_MIN, LIKELY_EXPENSIVE_FROM, MANY_PART_READS_WAITING,
         MANY_PART_READS_WINDOW, ONE_PART_READS_WAITING, ONE_PART_READS_WINDOW, OVERBOOKING_FACTOR,
         READ_COST_WEIGHT, RECORDINGS_WINDOW, REFUSALS_DECAY, REFUSALS_IN_OVERLOAD,
-        REFUSALS_PER_OUTRUN_READ, VERDICT_WAITS_MAX, WINDOW_RESETS_AFTER, WindowSize, jobs_window,
+        REFUSALS_PER_OUTRUN_READ, UNASKED_LINKS_MAX, VERDICT_WAITS_MAX, WINDOW_RESETS_AFTER,
+        WindowSize, jobs_window,
     },
     units::Tick,
 };
@@ -59,8 +63,8 @@ struct Place {
     user: UserId,
     /// False for a read that has sunk to another class, where it has a place too.
     is_in_class: bool,
-    /// It was admitted to a better class.
-    has_sunk: bool,
+    /// It was admitted to a better class, or nobody has asked for it. So it takes none of a window's least places.
+    is_extra: bool,
     /// Jobs on one recording share their replays or belong to one incident, so they count once.
     cold_recording: Option<[u8; 32]>,
     read: Option<Read>,
@@ -98,6 +102,10 @@ impl Worker {
 
     /// Gives a new job a place or refuses it. The verdict on a read is left to [`Worker::judge_reads`].
     pub(super) fn judge(&mut self, id: JobId, claim: &mut Claim, context: &Context) {
+        if claim.job.is_unasked && self.unasked_links_beside(claim) >= UNASKED_LINKS_MAX {
+            claim.is_admitted = false;
+            return;
+        }
         let places = self.places_in(claim.gate(), Claim::has_place, context);
         let would_overtake = self.would_overtake(claim);
         let gate = &mut self.gates[claim.gate() as usize];
@@ -146,6 +154,18 @@ impl Worker {
         }
     }
 
+    /// Those that have sunk far below the new one do not count, so endless ones keep nobody out.
+    fn unasked_links_beside(&self, new: &Claim) -> usize {
+        let claims = self.sessions.values().flat_map(|session| &session.jobs);
+        let alike = claims.filter(|(_, claim)| {
+            claim.job.is_unasked
+                && claim.is_admitted
+                && claim.tier.1 <= new.tier.1.saturating_add(1)
+        });
+        // A job that has just changed planner is in two sessions.
+        BTreeSet::from_iter(alike.map(|(id, _)| id)).len()
+    }
+
     fn would_overtake(&self, new: &Claim) -> bool {
         let mut claims = self.sessions.values().flat_map(|session| &session.jobs);
         claims.any(|(&id, claim)| claim.tier > new.tier && self.floor.owes(id, claim.tier.1))
@@ -186,7 +206,8 @@ impl Worker {
             if claim.gate() != class || (claim.is_expensive && !is_busy && !may_be_busy_elsewhere) {
                 (place.read, place.expense) = (None, 0.0);
             }
-            (place.is_in_class, place.has_sunk) = (claim.class == class, claim.first_gate < class);
+            place.is_in_class = claim.class == class;
+            place.is_extra = claim.first_gate < class || claim.job.is_unasked;
             place.cold_recording.take_if(|_| claim.class != class);
             place.is_in_doubt &= is_busy;
             (place.is_in_class || place.read.is_some()).then_some(place)
@@ -241,7 +262,7 @@ impl Gate {
         Place {
             user: claim.job.user,
             is_in_class: true,
-            has_sunk: false,
+            is_extra: false,
             cold_recording: claim.is_cold.then_some(claim.job.series.run),
             read,
             expense: read.map_or(0.0, chance),
@@ -265,9 +286,9 @@ impl Gate {
         let is_modest = self.greed.is_modest(new.user);
         let has_spare =
             is_modest || self.greed.has_turn(new.user, equals.iter().map(|one| one.user));
-        let [with_sunk, without_sunk] = [true, false].map(|counts_sunk| {
+        let [with_extra, without_extra] = [true, false].map(|counts_extra| {
             let counted = |places: &[Place]| {
-                let counts = |one: &Place| counts_sunk || !one.has_sunk;
+                let counts = |one: &Place| counts_extra || !one.is_extra;
                 taken(&Vec::from_iter(places.iter().copied().filter(counts)))
             };
             (counted(places), counted(&equals))
@@ -287,7 +308,7 @@ impl Gate {
                     && all[index] < OVERBOOKING_FACTOR * window.limits[2]
             };
             let has_place =
-                !is_closed && (fits(with_sunk, size) || fits(without_sunk, window.limits[0]));
+                !is_closed && (fits(with_extra, size) || fits(without_extra, window.limits[0]));
             if !has_place {
                 window.note_refusals(1.0, now);
             }

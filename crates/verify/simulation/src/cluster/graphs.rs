@@ -50,14 +50,31 @@ impl Cluster {
         bytes_max: u64,
         admission: Admission,
     ) -> QueryId {
-        let series = question.job.series;
+        let job = Job::link(question.job.series, self.layout_of(question), bytes_max);
+        self.submit_link(node, question, job, admission)
+    }
+
+    /// The link that `node` starts by itself, once it has answered the question.
+    pub fn link_unasked(&mut self, node: NodeId, question: &Question) -> QueryId {
+        let mut job = Job::link(question.job.series, self.layout_of(question), u64::MAX);
+        job.is_unasked = true;
+        self.submit_link(node, question, job, Admission::Ask)
+    }
+
+    fn submit_link(
+        &mut self,
+        node: NodeId,
+        question: &Question,
+        job: Job,
+        admission: Admission,
+    ) -> QueryId {
+        let series = job.series;
         self.introduce(node, question);
         let query = QueryId(
             u128::from_le_bytes(*series.run.first_chunk().expect("it is longer"))
                 ^ series.policy as u128,
         );
-        let job = Arc::new(Job::link(series, self.layout_of(question), bytes_max));
-        let id = self.with_peer(node, |peer| peer.submit(query, job, admission, 0));
+        let id = self.with_peer(node, |peer| peer.submit(query, Arc::new(job), admission, 0));
         if let Some(id) = id {
             self.links.insert((node, id));
             self.follow_link(node, id);
@@ -71,7 +88,12 @@ impl Cluster {
 
     /// Whether a living node waits for a graph.
     pub fn is_linking(&self) -> bool {
-        self.links.iter().any(|(node, _)| self.nodes.contains_key(node))
+        self.links_under_way() > 0
+    }
+
+    /// Those that a living node waits for.
+    pub fn links_under_way(&self) -> usize {
+        self.links.iter().filter(|(node, _)| self.nodes.contains_key(node)).count()
     }
 
     /// For news of a job that is a link.
