@@ -143,6 +143,18 @@ fn work_whose_files_fit_on_only_one_disk_goes_there() {
 }
 
 #[test]
+fn work_that_crashes_on_the_roomiest_worker_is_not_sent_there_for_ever() {
+    check(12, |seed| {
+        let (mut cluster, nodes, question) = with_small_disks(seed, GIB);
+        cluster.crash_writers(nodes[5]);
+        cluster.link(nodes[0], &question, u64::MAX);
+        let has_ended = cluster.run_until(Duration::from_secs(60), |cluster| !cluster.is_linking());
+        assert!(has_ended, "the link neither ends nor fails");
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
 fn the_files_of_a_task_that_has_failed_are_deleted() {
     check(6, |seed| {
         let (mut cluster, nodes, question) = with_small_disks(seed, GIB);

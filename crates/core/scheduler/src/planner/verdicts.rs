@@ -33,7 +33,7 @@ pub(super) struct Memory {
 /// One failure of some work.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Attempt {
-    worker: NodeId,
+    pub(super) worker: NodeId,
     kind: Discriminant<Failure>,
 }
 

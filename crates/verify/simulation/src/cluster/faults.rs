@@ -92,7 +92,12 @@ impl Cluster {
 
     /// Until the calm, every task on the node fails when it comes to write its outputs.
     pub fn fill_disk(&mut self, id: NodeId) {
-        self.full = Some(id);
+        self.unwritable = Some((id, Failure::OverBudget("the disk is full".into())));
+    }
+
+    /// The same, but as a crash. Its executors start well, so the node does not know that it is sick.
+    pub fn crash_writers(&mut self, id: NodeId) {
+        self.unwritable = Some((id, Failure::Crashed("it cannot write".into())));
     }
 
     /// The node cannot read the store, and knows it, until the calm.
@@ -115,7 +120,7 @@ impl Cluster {
     pub fn calm(&mut self) {
         self.trace(format_args!("calm"));
         self.network.heal();
-        (self.fuse, self.sick, self.frozen, self.full) = (None, None, None, None);
+        (self.fuse, self.sick, self.frozen, self.unwritable) = (None, None, None, None);
         for id in std::mem::take(&mut self.storeless) {
             self.with_peer(id, |peer| peer.set_reaches_store(true));
         }

@@ -84,8 +84,8 @@ pub struct Cluster {
     sick: Option<NodeId>,
     /// Every executor that this node starts stands still.
     frozen: Option<NodeId>,
-    /// This node's disk takes no file, though it offers room.
-    full: Option<NodeId>,
+    /// This node's disk takes no file, though it offers room. Its tasks fail in this way.
+    unwritable: Option<(NodeId, contrail_scheduler::Failure)>,
     /// Nodes whose tasks hang if they wait for the store.
     storeless: Vec<NodeId>,
     pub(crate) next_restore_waits: Option<(NodeId, Duration)>,
@@ -239,7 +239,7 @@ impl Cluster {
             seals_alike: false,
             sick: None,
             frozen: None,
-            full: None,
+            unwritable: None,
             storeless: Vec::new(),
             next_restore_waits: None,
             store: None,

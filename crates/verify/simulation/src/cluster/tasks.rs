@@ -276,9 +276,9 @@ impl Cluster {
         grant: &Grant,
         chance: f64,
     ) -> Option<TaskError> {
-        if self.full == Some(id) {
+        if let Some((_, failure)) = self.unwritable.clone().filter(|(node, _)| *node == id) {
             self.tally.add("fault: full disk", 1);
-            return Some(Failure::OverBudget("the disk is full".into()).into());
+            return Some(failure.into());
         }
         if !self.random.random_bool(chance) {
             return None;

@@ -117,7 +117,9 @@ impl Dataflow {
     }
 
     /// Where work goes that has found a disk too full: to the worker on which its job has the most room left,
-    /// of those that it has not tried. So it fails only once the roomiest have refused it too.
+    /// of those that were not too full. So it fails only once the roomiest have refused it too.
+    ///
+    /// It never goes straight back to where it last failed: failures in a row on one worker lead to no verdict.
     pub(super) fn roomiest_for(&self, target: Target, workers: &Workers) -> Option<NodeId> {
         let key @ (column, ..) = self.failure_key(target)?;
         let (attempts, _) = self.failures.get(&key)?;
@@ -130,13 +132,15 @@ impl Dataflow {
             let bytes = kept.entry(file.node).or_default();
             *bytes = bytes.saturating_add(file.bytes);
         }
-        let untried = workers.live().filter(|(worker, view)| {
+        let last = attempts.last()?.worker;
+        let others = workers.live().filter(|(worker, view)| {
             view.capacity.is_sound()
                 && workers.fits(self.appetites[column], view)
                 && !workers.quarantine.withholds(*worker, view)
                 && !full.contains(worker)
+                && *worker != last
         });
-        let roomiest = untried.max_by_key(|(worker, view)| {
+        let roomiest = others.max_by_key(|(worker, view)| {
             view.capacity.scratch_bytes.saturating_sub(kept.get(worker).copied().unwrap_or(0))
         });
         roomiest.map(|(worker, _)| worker)
