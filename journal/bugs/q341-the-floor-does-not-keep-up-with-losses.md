@@ -7,9 +7,11 @@
 **Fix.** A job that has lost a third of its workers, and at least two, is *set back*, and its leases have 55% of the cores. That many losses show that it is taking about as long as its machines live, so rare failures change nothing.
 A new planner starts the count from the planners that the job's client has lost, and from a query's earlier attempts. Twelve of the thirteen seeds now end.
 
-**Tests.** `steady.rs` `a_query_that_is_passed_over_ends_though_one_worker_after_another_is_lost` and `every_job_ends_though_load_and_faults_go_on`.
+**A first version** kept the larger floor until the job ended. Five minutes after a rolling restart, ten queries beside an endless one still took 113 s in place of 55 s. Now it lasts for two minutes after the latest loss.
 
-**Cost.** Beside a job that is set back, better queries that replay may take about twice as long, until it ends. Orders have one more field.
+**Tests.** `steady.rs` `a_query_that_is_passed_over_ends_though_one_worker_after_another_is_lost` and `every_job_ends_though_load_and_faults_go_on`. `a_query_whose_losses_have_stopped_gives_way_to_better_ones_again` holds the other side.
+
+**Cost.** Beside a job that is set back, better queries that replay may take about twice as long. Orders have one more field.
 
 **Still open.** A job that needs more than 55% of the cluster to keep up with its losses ends only once the load or the losses let up: `so_does_one_that_needs_most_of_the_cluster_to_keep_up_with_its_losses`, and `steady` seed 39,
-where three such jobs share four cores. Giving it all would make quick questions wait for a large one. The cure is to keep summaries and passes where no loss reaches them, which was not tried.
+where three such jobs share four cores. If losses are further apart than two minutes, it has the 55% only for that part of the time. Giving it all would make quick questions wait for a large one. The cure is to keep summaries and passes where no loss reaches them, which was not tried.

@@ -132,7 +132,7 @@ pub(crate) struct JobOrder {
     pub(crate) is_cold: bool,
     /// Whether it is a read of a graph that has cost enough to keep others waiting.
     pub(crate) is_expensive: bool,
-    /// Whether it has lost so many of its workers that the ordinary floor may not make up for them.
+    /// Whether it keeps losing so many of its workers that the ordinary floor may not make up for them.
     pub(crate) is_set_back: bool,
     /// How many it could use, if it had the tasks.
     pub(crate) cores: u64,

@@ -98,6 +98,8 @@ pub(crate) const NEGLECTED_AFTER: u64 = 450;
 /// A job is set back once it has lost one in this many of its workers, and at least that many.
 pub(crate) const SET_BACK_DIVISOR: usize = 3;
 pub(crate) const SET_BACK_LOSSES_MIN: usize = 2;
+/// It stays so for this long after its latest loss, since better jobs pay for its larger floor.
+pub(crate) const SET_BACK_LASTS: u64 = 1200;
 /// A job that has been passed over for this long may have any memory for its lease, even all of the pool.
 pub(crate) const STARVED_AFTER: u64 = 100;
 /// A replay of a query that is overtaken seals before it gives up its memory, if it would lose this much of its logging.

@@ -60,3 +60,37 @@ fn so_does_one_that_needs_most_of_the_cluster_to_keep_up_with_its_losses() {
     ask_among_losses(0, 150, false);
     open_bug("Q341", "as fast as it makes it", || _ = ask_among_losses(0, 150, true));
 }
+
+/// How long ten queries take, one after another, beside an endless `index` query, five minutes after so many restarts.
+fn time_after_restarts(seed: u64, restarts: usize) -> Duration {
+    let mut cluster = Cluster::new(seed);
+    (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(10_000), 1.0);
+    (cluster.pace.lease, cluster.pace.downtime) = (Duration::ZERO, Duration::ZERO);
+    let nodes = cluster.start([Limits::new(1, 800, 0); 4]);
+    let subject = Subject::with_checkpoints(&mut cluster.random, 600, 40);
+    let endless = cluster
+        .submit(nodes[0], &subject.whole_question(Policy::Index, Strategy::PruneThenForward));
+    for &node in &nodes[1..=restarts] {
+        cluster.run_for(KILL_EVERY);
+        cluster.strike(Fault::Crash(node));
+    }
+    cluster.run_for(Duration::from_secs(300));
+    let (narrow, start) = (subject.whole_question(Policy::Data, Strategy::Backward), cluster.now());
+    cluster.pace.replay = Duration::from_secs(20);
+    for _ in 0..10 {
+        let twin = narrow.about_twin(&mut cluster.random);
+        let query = cluster.submit(nodes[0], &twin);
+        cluster.run_until(DEADLINE, |cluster| cluster.ending(query).is_some());
+        assert_eq!(cluster.ending(query), Some(Ending::Answered));
+    }
+    assert_eq!(cluster.ending(endless), None);
+    cluster.now() - start
+}
+
+#[test]
+fn a_query_whose_losses_have_stopped_gives_way_to_better_ones_again() {
+    for seed in 0..3 {
+        let [calm, restarted] = [0, 3].map(|restarts| time_after_restarts(seed, restarts));
+        assert!(restarted < calm.mul_f64(1.2), "they take {restarted:?}, and {calm:?} otherwise");
+    }
+}

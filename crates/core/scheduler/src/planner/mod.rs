@@ -8,6 +8,7 @@ mod balance;
 mod convoy;
 mod cutter;
 mod dataflow;
+mod losses;
 mod placement;
 mod quarantine;
 mod reports;
@@ -26,6 +27,7 @@ use contrail_query::Policy;
 pub(crate) use self::quarantine::Subject;
 use self::{
     dataflow::Dataflow,
+    losses::Losses,
     tiling::{TileState, Tiling},
     transfers::Transfers,
     verdicts::{Appetite, Attempt},
@@ -39,8 +41,8 @@ use crate::{
     tuning::{
         BULK_COST_FACTOR, BULK_LASTS_MIN, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR,
         LIGHT_PASS_TICKS, LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS,
-        SET_BACK_DIVISOR, SET_BACK_LOSSES_MIN, STARVED_AFTER, SURVEY_LASTS, SUSPECT_AFTER,
-        TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE, WIDE_READ_LASTS_MIN,
+        STARVED_AFTER, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
+        WIDE_READ_LASTS_MIN,
     },
     units::Tick,
 };
@@ -104,8 +106,7 @@ struct JobEntry {
     pass_ticks: u64,
     /// Another planner had it, and what that one lost has yet to be planned again.
     is_inherited: bool,
-    /// The workers, planners and coordinators that were lost with some of its work.
-    losses: usize,
+    losses: Losses,
     /// The planner's serial number when it came.
     arrival: u64,
     /// Zero until the workers have been surveyed.
@@ -181,7 +182,7 @@ impl Planner {
 
     pub(crate) fn avoid(&mut self, node: NodeId, now: Tick) {
         self.workers.note_silence(node, now);
-        self.lose_worker(node, "it is dead or silent");
+        self.lose_worker(node, "it is dead or silent", now);
     }
 
     /// Does nothing if the job is known.
@@ -226,7 +227,7 @@ impl Planner {
             is_light: false,
             pass_ticks: 0,
             is_inherited: false,
-            losses: 0,
+            losses: Losses::default(),
             arrival: context.next_serial(),
             dataflow: Dataflow::new(id, job.clone()),
             clients: BTreeMap::new(),
@@ -268,7 +269,7 @@ impl Planner {
         let Request { trace_taken, wants_epochs, casualties, .. } = request;
         if !job.clients.contains_key(&from) {
             self.workers.inherit(casualties, context);
-            job.losses = job.losses.max(job.job.attempt as usize + request.abandoned.len());
+            job.losses.raise_to(job.job.attempt as usize + request.abandoned.len(), context.now);
         }
         if job.job.is_link() {
             self.workers.quarantine.link_coordinator = Some(from);
@@ -317,7 +318,7 @@ impl Planner {
         for worker in silent {
             context.suspect(worker);
             self.workers.note_silence(worker, now);
-            self.lose_worker(worker, "it is silent");
+            self.lose_worker(worker, "it is silent", now);
         }
         self.workers.readmit_if_none_is_left(now);
         self.workers.measure_largest(now);
@@ -384,10 +385,12 @@ impl Planner {
         self.claim_room(context);
         self.announce_own_tasks(context);
         let (jobs, cores) = (&self.jobs, self.workers.cores(context));
-        let set_back_from = SET_BACK_LOSSES_MIN.max(self.workers.order.len() / SET_BACK_DIVISOR);
+        let (workers, now) = (self.workers.order.len(), context.now);
         let jobs_for = |worker| {
             jobs.iter()
-                .filter_map(|(&id, job)| job.order_for(id, worker, cores, set_back_from))
+                .filter_map(|(&id, job)| {
+                    job.order_for(id, worker, cores, job.losses.are_a_setback(workers, now))
+                })
                 .collect()
         };
         self.workers.send_orders(self.scope, jobs_for, context);
@@ -754,7 +757,7 @@ impl JobEntry {
         id: JobId,
         worker: NodeId,
         cores: u64,
-        set_back_from: usize,
+        is_set_back: bool,
     ) -> Option<JobOrder> {
         let admission = match self.phase {
             JobPhase::Running => Admission::Granted,
@@ -772,7 +775,7 @@ impl JobEntry {
             ticket,
             is_cold,
             is_expensive,
-            is_set_back: self.losses >= set_back_from,
+            is_set_back,
             cores,
             admission,
         })

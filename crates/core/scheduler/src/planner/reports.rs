@@ -14,6 +14,7 @@ use crate::{
     message::{ReplayReport, Report, TaskReport},
     peer::Context,
     tuning::{FAILURE_BACKOFF, RESTORES_REMEMBERED},
+    units::Tick,
 };
 
 impl Planner {
@@ -106,14 +107,14 @@ impl Planner {
     }
 
     /// Counts on nothing that the worker has or does.
-    pub(super) fn lose_worker(&mut self, worker: NodeId, reason: &str) {
+    pub(super) fn lose_worker(&mut self, worker: NodeId, reason: &str, now: Tick) {
         let Some(view) = self.workers.views.get_mut(&worker) else { return };
         if view.state == State::Live {
             let reason = reason.to_owned();
             self.note(Span::new(0, u64::MAX), Event::WorkerLost { worker, reason });
             for job in self.jobs.values_mut() {
                 if job.dataflow.has_work_at(worker, &self.workers) {
-                    job.losses += 1;
+                    job.losses.add(now);
                     job.dataflow.count_loss(&mut self.workers);
                 }
             }

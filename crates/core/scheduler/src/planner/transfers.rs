@@ -86,6 +86,6 @@ impl Planner {
             None => FIRST_EXCLUSION << doublings,
         };
         self.workers.view(worker).excluded_until = context.now.after(ticks.min(EXCLUSION_MAX));
-        self.lose_worker(worker, "it cannot reach another node or the store");
+        self.lose_worker(worker, "it cannot reach another node or the store", context.now);
     }
 }

@@ -12,7 +12,7 @@
 //! up to the end of its own have a larger part of the time.
 //!
 //! At the floor's pace a job may lose its work to failing machines as fast as it makes it. So the leases of a job that
-//! is *set back*, having lost a good part of its workers, have that larger part too.
+//! is *set back*, having lost a good part of its workers and one of them lately, have that larger part too.
 //!
 //! A task that runs in the gaps between quick jobs, and is killed by each, is *harried*. It counts as passed over even while it runs.
 //!
