@@ -8,4 +8,7 @@
 
 **Test.** `repeats.rs` `forgotten_notes_refuse_a_connection_only_if_another_has_left_one_of_them`.
 
-**Cost.** A client with several lasting connections can still get 503 on each of them when the notes are forgotten.
+**Cost.** A client with several lasting connections can still get 503 on each of them when the notes are forgotten, and so can a request that is under way just then.
+
+**In the store.** Notes that have moved there are removed one by one, and at first each request that found the limit reached removed them all. With 48 of one user's under way, each took up to 29 s.
+Now each removes a few at random and lists what is left, so they share the work, and the longest took 6 s: `requests_that_forget_the_notes_together_do_not_each_remove_them_all`. Alone, that costs a request 32 more listings.

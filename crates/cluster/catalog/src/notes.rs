@@ -4,6 +4,7 @@
 //! all, so one listing reads them and no late write replaces any. A note is removed only once another
 //! that covers it is stored, which is also listed later. So a listing misses none for that.
 
+use std::collections::HashSet;
 use std::future::ready;
 use std::time::{Duration, SystemTime};
 
@@ -11,10 +12,12 @@ use contrail_recording::ChunkHash;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
+use rand::seq::SliceRandom;
 
 use crate::{Catalog, Error, UploadId, User, layout};
 
 const NOTES_PER_USER_MAX: usize = 1024;
+const REMOVALS_BETWEEN_LISTINGS: usize = 32;
 /// In the place of a request's hash. It sorts after all of those.
 const ANY_REQUEST: &str = "whichever";
 /// In the place of any other part of a name.
@@ -75,7 +78,17 @@ impl Catalog {
         served: Served,
     ) -> Result<(), Error> {
         self.store.put(&notes.next_path(ANY_REQUEST, served), PutPayload::new()).await?;
-        self.remove(notes.paths(|_| true)).await
+        // All of the user's requests that are under way may be doing this. Each takes a few notes
+        // at random and then looks which are left, so that they share the work.
+        let mut left = notes.paths(|_| true);
+        left.shuffle(&mut rand::rng());
+        while !left.is_empty() {
+            self.remove(left.split_off(left.len().saturating_sub(REMOVALS_BETWEEN_LISTINGS)))
+                .await?;
+            let listed = HashSet::<Path>::from_iter(self.paths_under(&notes.folder).await?);
+            left.retain(|path| listed.contains(path));
+        }
+        Ok(())
     }
 }
 

@@ -45,6 +45,7 @@ pub(crate) struct Hesitant {
     /// Removals of an object whose path has this never end.
     pub(crate) unremovable: Mutex<Option<&'static str>>,
     pub(crate) removals_stuck: Arc<AtomicUsize>,
+    pub(crate) removals_begun: Arc<AtomicUsize>,
     /// Writes fail if their paths begin with this.
     pub(crate) unwritable: Mutex<Option<&'static str>>,
 }
@@ -110,7 +111,9 @@ impl ObjectStore for Hesitant {
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let (part, stuck) = (*self.unremovable.lock().unwrap(), self.removals_stuck.clone());
+        let begun = self.removals_begun.clone();
         let remove = move |path: Result<Path>| {
+            begun.fetch_add(1, Ordering::Relaxed);
             let has_part = |(path, part): (&Path, &str)| path.as_ref().contains(part);
             let is_stuck = path.as_ref().ok().zip(part).is_some_and(has_part);
             stuck.fetch_add(is_stuck.into(), Ordering::Relaxed);

@@ -1,5 +1,6 @@
 //! Late copies of requests that name no claim, and new requests that have the same words.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use contrail_catalog::{Choice, Entry, Error, Sender};
@@ -236,6 +237,30 @@ async fn the_notes_of_a_user_are_limited_and_a_forgotten_one_still_counts() {
     sample.upload(catalog).await.unwrap();
     assert!(matches!(catalog.delete(sample.id, late, &ada).await, Err(Error::MayBeLate)));
     catalog.delete(sample.id, connect(None), &ada).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_that_forget_the_notes_together_do_not_each_remove_them_all() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    let leave_note = async |number: usize| {
+        let unknown = connect(Some(&number.to_string()));
+        catalog.set_readers(sample.id, unknown, &ada, Vec::new()).await.unwrap_err();
+    };
+    for number in 0..1024 {
+        leave_note(number).await;
+    }
+    let mut slow = Box::pin(maybe_done(leave_note(1024)));
+    // Its first write comes after it has listed the notes, and before it removes any.
+    while notes(&fixture).await.len() == 1024 {
+        take_step(&mut slow).await;
+    }
+    leave_note(1025).await;
+    fixture.store.removals_begun.store(0, Ordering::Relaxed);
+    slow.await;
+    let removals = fixture.store.removals_begun.load(Ordering::Relaxed);
+    assert!(removals < 100, "{removals} removals of notes that were gone");
+    assert_eq!(notes(&fixture).await.len(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
