@@ -12,6 +12,10 @@ Ones that have sunk far do not count, so endless ones keep nobody out. A link th
 **Tests.** In the simulation's `shares.rs`, `links_that_nobody_asked_for_do_not_pile_up` (55 were under way) and `a_link_that_is_asked_for_ends_beside_a_flood_of_others`.
 In `cluster_queries/shares.rs`, `a_link_that_finds_no_room_behind_its_query_begins_once_there_is_some`. In two more such campaigns, on a machine that others loaded too, the links that were asked for took 26 to 93 s.
 
+**Two flaws of the first fix.** One user's flood could hold all six places, so two more are kept for users who have none (`one_users_flood_of_unasked_links_does_not_keep_out_that_of_another`).
+And a link that waited behind a query could undo the cancellation of another, or the deletion of its graph. It now gives up once another link of that graph has ended, which etcd notes under `past-links/`
+(`query_store_tests.rs` `a_link_waits_for_room_only_until_another_of_its_graph_has_ended`). That of an upload still waits until it has been admitted, as it always did.
+
 **Cost.** A burst of new recordings is linked later, and on a cluster that stays busy many are linked only behind a later query. A link that has waited may have to replay again. Jobs have a new field in the messages between nodes.
 
 **What is left.** A `PUT` that joins an unasked link does not move it ahead of the other five. A planner still talks to all of its workers in every tick. In that campaign the nodes' own threads take about as much CPU as their executors.

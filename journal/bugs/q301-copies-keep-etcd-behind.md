@@ -9,4 +9,5 @@ and queries and links went from one coordinator to the next.
 
 **Test.** `failover.rs` `a_slow_etcd_is_not_flooded_with_copies`: nine copies before, and two now. In ten minutes of the same campaign, at a higher load, etcd then kept its leader. That is one run, and does not prove the cause.
 
-**Cost.** If etcd loses its leader just after it has been slow, a call may end up to 0.9 s later than it did.
+**Cost.** If etcd loses its leader just after it has been slow, a call may end up to 1.8 s later than it did, since one of the copies goes to the lost member. The new leader renews all leases.
+If two of five members freeze just then, a renewal may be late once, and its query changes coordinator.

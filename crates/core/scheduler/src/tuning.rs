@@ -158,6 +158,8 @@ pub(crate) type WindowSize = [usize; 3];
 pub(crate) const RECORDINGS_WINDOW: WindowSize = [2, 3, 6];
 /// The links that nobody has asked for. They hardly get on beside queries, and each costs every worker messages.
 pub(crate) const UNASKED_LINKS_MAX: usize = 6;
+/// Further places for users who have none, or whoever has the most links waiting would win each free one.
+pub(crate) const UNASKED_LINKS_SPARE: usize = 2;
 /// For each core, the expensive reads of one part. Under overload none waits for another.
 pub(crate) const ONE_PART_READS_WINDOW: WindowSize = [1, 1, 3];
 /// The expensive reads of many parts. At half the full load, the longest queues that chance makes must fit.

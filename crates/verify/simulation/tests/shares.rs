@@ -160,6 +160,21 @@ fn a_link_that_is_asked_for_ends_beside_a_flood_of_others() {
 }
 
 #[test]
+fn one_users_flood_of_unasked_links_does_not_keep_out_that_of_another() {
+    check(4, |seed| {
+        let replay = Duration::from_millis(900);
+        let (mut cluster, nodes, _) = flooded_with_links(seed, replay);
+        cluster.pace.replay = replay;
+        let mut linked = question(&spanning(&mut cluster), seed);
+        linked.job.user = UserId(1);
+        cluster.link_unasked(nodes[0], &linked);
+        let has_ended = |cluster: &Cluster| cluster.graph(linked.job.series).is_some();
+        assert!(cluster.run_until(DEADLINE, has_ended), "it is refused");
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
 fn a_task_that_needs_all_the_memory_gets_it_beside_steady_narrow_queries() {
     check(6, |seed| {
         let (mut cluster, nodes) = cluster(seed, 1, 2);

@@ -70,6 +70,31 @@ pub(super) async fn end_link<Finish: Future<Output = bool>, Look: Future<Output 
     LinkEnd::Done
 }
 
+/// Makes an attempt at `link` after each pause, and returns the last outcome. It gives up once another link of that
+/// graph has ended, or it would undo the cancellation of that link, or the deletion of its graph.
+pub(super) async fn await_room<Attempt: Future<Output = Result<(), ApiError>>>(
+    query_store: &QueryStore,
+    link: &Record,
+    pauses: &[Duration],
+    attempt: impl Fn() -> Attempt,
+) -> Result<(), ApiError> {
+    let ended_before = query_store.ended_links_like(link).await?;
+    let mut outcome = Ok(());
+    for &pause in pauses {
+        sleep(pause).await;
+        outcome = match query_store.ended_links_like(link).await {
+            Ok(ended) if ended != ended_before => Ok(()),
+            Ok(_) => attempt().await,
+            Err(error) => Err(error),
+        };
+        let code = outcome.as_ref().err().map(|error| error.code);
+        if !matches!(code, Some(ErrorCode::Busy | ErrorCode::Unavailable)) {
+            break;
+        }
+    }
+    outcome
+}
+
 impl Queries {
     /// The link that is under way, which is a new one unless somebody else's is. `None` if the store
     /// has the graph already, or the verdict that it is too large.
@@ -141,7 +166,8 @@ impl Queries {
         tokio::spawn(async move {
             let mut outcome = queries.link_if_needed(link.clone()).await.map(drop);
             drop(run);
-            if is_busy(&outcome) && queries.waiting_links.enter(&link) {
+            let is_busy = outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Busy);
+            if is_busy && queries.waiting_links.enter(&link) {
                 let retries = queries.parts.leave.run_until_cancelled(queries.retry_link(&link));
                 outcome = retries.await.unwrap_or(outcome);
                 queries.waiting_links.leave(&link);
@@ -152,24 +178,20 @@ impl Queries {
         });
     }
 
-    /// Returns the last outcome.
     async fn retry_link(self: &Arc<Self>, link: &Record) -> Result<(), ApiError> {
-        let mut outcome = Ok(());
-        for seconds in RETRY_PAUSE_SECONDS {
-            // Those that were refused together must not return together.
-            sleep(Duration::from_secs_f64(seconds * rand::random_range(0.5..1.5))).await;
+        // Those that were refused together must not return together.
+        let pauses = RETRY_PAUSE_SECONDS
+            .map(|seconds| Duration::from_secs_f64(seconds * rand::random_range(0.5..1.5)));
+        let attempt = || async {
             if let Some(token) = &link.token
                 && self.parts.tokens.stops_work(token).await == Ok(true)
             {
-                break;
+                return Ok(());
             }
             let link = Record { submitted_unix_milliseconds: unix_milliseconds(), ..link.clone() };
-            outcome = self.link_if_needed(link).await.map(drop);
-            if !is_busy(&outcome) {
-                break;
-            }
-        }
-        outcome
+            self.link_if_needed(link).await.map(drop)
+        };
+        await_room(&self.query_store, link, &pauses, attempt).await
     }
 
     /// Returns once a link's recording has been deleted. For a query it never returns.
@@ -229,8 +251,4 @@ impl Queries {
         }
         self.start(link).await.map(Some)
     }
-}
-
-fn is_busy(outcome: &Result<(), ApiError>) -> bool {
-    outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Busy)
 }

@@ -10,6 +10,7 @@
 //! | `owners/ID` | while it has one, under a lease | the [`Owner`] |
 //! | `ended/ID` | while it needs none | its user; the revision orders expiry |
 //! | `ended-links/ID` | the same for a link, so that links displace no query | likewise |
+//! | `past-links/RECORDING/POLICY/ID` | from a link's end until it expires | nothing; they are counted |
 //! | `large/USER/ID` | until a large query expires | nothing; they are counted |
 //! | `answers/ID` | once it is done | the answer's index, or a small answer itself |
 //! | `answer-sizes/USER/ID` | while its answer has parts that are wanted | their bytes in the store |
@@ -47,6 +48,7 @@ const RUNNING: &str = "/contrail/running/";
 const OWNERS: &str = "/contrail/owners/";
 const ENDED: &str = "/contrail/ended/";
 const ENDED_LINKS: &str = "/contrail/ended-links/";
+const PAST_LINKS: &str = "/contrail/past-links/";
 const ANSWERS: &str = "/contrail/answers/";
 const LARGE: &str = "/contrail/large/";
 const ANSWER_SIZES: &str = "/contrail/answer-sizes/";
@@ -171,6 +173,11 @@ impl QueryStore {
         let record = self.etcd.get(&key(QUERIES, id)).await.map_err(unavailable)?;
         let record: Option<Record> = record.as_ref().map(decode).transpose()?;
         Ok(record.is_some_and(|record| record.ending.is_none()).then_some(id))
+    }
+
+    /// How many links of the same recording and policy have ended, and not expired.
+    pub(super) async fn ended_links_like(&self, link: &Record) -> Result<u64, ApiError> {
+        self.count(&past_links_prefix(link)).await
     }
 
     /// Makes a running link look at its graph once more before it ends as done.
@@ -577,6 +584,7 @@ impl QueryStore {
             ANSWERS,
             &large,
             &sizes,
+            &past_links_prefix(&snapshot.record),
             MARKS,
             LEFTOVERS,
             DIVISIONS,
@@ -648,7 +656,9 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
             false => contrail_catalog::unpin(record.recording, id),
         },
     ];
-    if record.needs_no_parts() && !record.is_link() {
+    if record.is_link() {
+        changes.push(TxnOp::put(key(&past_links_prefix(record), id), "", None));
+    } else if record.needs_no_parts() {
         changes.push(TxnOp::put(key(LEFTOVERS, id), "", None));
         changes.push(TxnOp::delete(key(&answer_sizes_prefix(&record.user), id), None));
     }
@@ -684,6 +694,10 @@ fn has_started_nothing(user: &str, since: i64) -> Compare {
 
 fn ended_prefix(record: &Record) -> &'static str {
     if record.is_link() { ENDED_LINKS } else { ENDED }
+}
+
+fn past_links_prefix(link: &Record) -> String {
+    format!("{PAST_LINKS}{}/{}/", link.recording, link.query.policy)
 }
 
 fn large_prefix(record: &Record) -> String {

@@ -14,7 +14,7 @@ use contrail_recording::RecordingId;
 use super::calendar::Calendar;
 use super::failures::RecentAdvances;
 use super::key_checks::KeyChecks;
-use super::links::{LinkEnd, end_link};
+use super::links::{LinkEnd, await_room, end_link};
 use super::query_store::{Claim, Preconditions, QueryStore, StoredAnswer, idempotency_key};
 use super::record::{Record, new_id};
 use super::saves::{Save, Saves, Verdict};
@@ -172,6 +172,40 @@ async fn a_link_whose_graph_is_gone_at_any_later_look_is_not_done() {
 
         assert_eq!(end_link(query_store, &link, finish, || ready(true)).await, LinkEnd::Done);
         assert_eq!(bench.state(&link).await, QueryState::Done);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_waits_for_room_only_until_another_of_its_graph_has_ended() {
+    let bench = Bench::start().await;
+    let link = |user: &str, policy| Record::link(user.into(), RECORDING, policy);
+    let query_store = &bench.query_store;
+    for is_cancelled in [true, false] {
+        let (attempts, ended) = (Cell::new(0), Cell::new(None));
+        // The first two see links of other graphs end, and the third one of its own.
+        let attempt = || async {
+            let (policy, refusal) = match attempts.replace(attempts.get() + 1) {
+                0 => (Policy::Copy, ErrorCode::Busy),
+                1 => (Policy::Index, ErrorCode::Unavailable),
+                _ => (Policy::Data, ErrorCode::Busy),
+            };
+            let other = bench.save(link("bob", policy)).await.unwrap();
+            if is_cancelled {
+                let seen = query_store.read(other.id).await.unwrap();
+                let record = other.record.ended(Err(ApiError::new(ErrorCode::Cancelled, "")), None);
+                query_store.end(&seen, &record).await.unwrap();
+            } else {
+                bench.finish(&other).await;
+            }
+            ended.set(Some(other.id));
+            Err(ApiError::new(refusal, ""))
+        };
+        let waiting = link("ann", Policy::Data);
+        let waited = await_room(query_store, &waiting, &[Duration::ZERO; 5], attempt).await;
+        assert_eq!((waited, attempts.get()), (Ok(()), 3));
+
+        query_store.forget(&query_store.read(ended.get().unwrap()).await.unwrap()).await.unwrap();
+        assert_eq!(query_store.ended_links_like(&waiting).await, Ok(0));
     }
 }
 

@@ -34,8 +34,8 @@ use crate::{
         DOUBT_LASTS_MAX, JOB_WIDTH_MIN, LIKELY_EXPENSIVE_FROM, MANY_PART_READS_WAITING,
         MANY_PART_READS_WINDOW, ONE_PART_READS_WAITING, ONE_PART_READS_WINDOW, OVERBOOKING_FACTOR,
         READ_COST_WEIGHT, RECORDINGS_WINDOW, REFUSALS_DECAY, REFUSALS_IN_OVERLOAD,
-        REFUSALS_PER_OUTRUN_READ, UNASKED_LINKS_MAX, VERDICT_WAITS_MAX, WINDOW_RESETS_AFTER,
-        WindowSize, jobs_window,
+        REFUSALS_PER_OUTRUN_READ, UNASKED_LINKS_MAX, UNASKED_LINKS_SPARE, VERDICT_WAITS_MAX,
+        WINDOW_RESETS_AFTER, WindowSize, jobs_window,
     },
     units::Tick,
 };
@@ -102,7 +102,7 @@ impl Worker {
 
     /// Gives a new job a place or refuses it. The verdict on a read is left to [`Worker::judge_reads`].
     pub(super) fn judge(&mut self, id: JobId, claim: &mut Claim, context: &Context) {
-        if claim.job.is_unasked && self.unasked_links_beside(claim) >= UNASKED_LINKS_MAX {
+        if claim.job.is_unasked && !self.has_room_for_unasked(claim) {
             claim.is_admitted = false;
             return;
         }
@@ -155,7 +155,7 @@ impl Worker {
     }
 
     /// Those that have sunk far below the new one do not count, so endless ones keep nobody out.
-    fn unasked_links_beside(&self, new: &Claim) -> usize {
+    fn has_room_for_unasked(&self, new: &Claim) -> bool {
         let claims = self.sessions.values().flat_map(|session| &session.jobs);
         let alike = claims.filter(|(_, claim)| {
             claim.job.is_unasked
@@ -163,7 +163,9 @@ impl Worker {
                 && claim.tier.1 <= new.tier.1.saturating_add(1)
         });
         // A job that has just changed planner is in two sessions.
-        BTreeSet::from_iter(alike.map(|(id, _)| id)).len()
+        let users = BTreeMap::from_iter(alike.map(|(id, claim)| (id, claim.job.user)));
+        let has_one = users.values().any(|&user| user == new.job.user);
+        users.len() < UNASKED_LINKS_MAX + if has_one { 0 } else { UNASKED_LINKS_SPARE }
     }
 
     fn would_overtake(&self, new: &Claim) -> bool {

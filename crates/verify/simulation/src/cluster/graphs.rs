@@ -57,7 +57,7 @@ impl Cluster {
     /// The link that `node` starts by itself, once it has answered the question.
     pub fn link_unasked(&mut self, node: NodeId, question: &Question) -> QueryId {
         let mut job = Job::link(question.job.series, self.layout_of(question), u64::MAX);
-        job.is_unasked = true;
+        (job.is_unasked, job.user) = (true, question.job.user);
         self.submit_link(node, question, job, Admission::Ask)
     }
 
