@@ -24,11 +24,16 @@ If only a few nodes have the store, some draws miss them, and the coordinator gi
 
 **Fix.** A node that has lost the store or its peers keeps a key under `/contrail/unfit/`, and a fit node does not count such members when it works out its place (`Roster::place_for_duties`).
 An unfit node keeps its plain place. So there is a reaper even if all are unfit, and never more than six. Nothing here makes a coordinator let go, so a stall for everybody moves no query.
-Two nodes can now expire queries at once for long, so they break ties between users alike.
+Two nodes can now expire queries at once for long, so they break ties between users alike. The calendar needed no change: a step counts only time in which its writer saw no other step.
+
+At first an unfit reaper only gave way to its stand-in, for 0.5 s. But a node that is merely busy gives way for as long, so on a loaded cluster chance chose among them, and each wrong choice cost 25 s.
+A reaper without the store now waits 2 s more before it adopts, or until it has the store again.
 
 **Tests.** `half_alive.rs` `a_query_that_nobody_reads_ends_though_no_reaper_has_the_store`; the peers' `fit_members_pass_those_that_are_unfit_for_as_long_as_they_are`.
+For expiry, `half_alive.rs` `a_query_expires_though_the_first_reaper_has_no_store`, and `query_store_tests.rs` `reapers_that_expire_at_once_leave_as_many_queries_as_one_would` and `reapers_that_share_the_calendar_count_no_time_twice`.
+No test holds the 2 s, as it would depend on the machine's speed. It was tried by hand, with every node made to count itself as slow.
 
-**Cost.** The request for a node's place has three counts and not one. A node writes to etcd once when it becomes unfit, and once when it recovers. A node of 0.1.0 never says that it is unfit.
+**Cost.** The request for a node's place has three counts and not one. A node writes to etcd once when it becomes unfit, and once when it recovers. A node of 0.1.0 never says that it is unfit. While no node has the store, a query that nobody reads gets its next coordinator up to 2 s later.
 
 **The other duties** need no such thing. Any node may take the cleaner's next turn, so one without the store wastes only a round. A length is followed by the node that has just saved it.
 The witnesses are asked only by a node that lacks the store, and must keep their watches through an outage, so they go by the plain place ([S111](s111-default-reader-without-store.md)).

@@ -186,6 +186,12 @@ impl Health {
         _ = timeout(GIVE_WAY_DELAY, self.conditions.subscribe().wait_for(BTreeSet::is_empty)).await;
     }
 
+    /// Returns at once if this node has the store, and at the latest after `limit`.
+    pub(crate) async fn await_store(&self, limit: Duration) {
+        let mut changes = self.conditions.subscribe();
+        _ = timeout(limit, changes.wait_for(|now| !now.contains(&HealthCondition::NoStore))).await;
+    }
+
     /// Returns once this node has had one of `conditions` for `span` on end, counted from now.
     pub(crate) async fn persists(&self, conditions: &[HealthCondition], span: Duration) {
         let mut changes = self.conditions.subscribe();

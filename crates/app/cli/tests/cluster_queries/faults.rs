@@ -339,8 +339,15 @@ fn a_query_that_has_lost_two_coordinators_for_good_gets_a_third_within_seconds()
         first.stop().await;
         let key = format!("/contrail/queries/{id}");
         let note_deaths = || {
+            // A slow node may leave before it has let go. It must then neither count as lost, since
+            // it comes back, nor write the record later.
+            let owner = || site.cluster.etcd_get(&format!("/contrail/owners/{id}")).unwrap();
+            while owner().is_some() {
+                thread::sleep(Duration::from_millis(10));
+            }
             let record = site.cluster.etcd_get(&key).unwrap().unwrap();
             let mut record: serde_json::Value = serde_json::from_str(&record).unwrap();
+            record["failures"]["holder"] = serde_json::Value::Null;
             record["failures"]["lost"] =
                 serde_json::json!([PeerId::fresh("gone"), PeerId::fresh("gone too")]);
             site.cluster.etcd_put(&key, &record.to_string()).unwrap();
@@ -350,6 +357,7 @@ fn a_query_that_has_lost_two_coordinators_for_good_gets_a_third_within_seconds()
         let attempts =
             block_in_place(|| thread::scope(|scope| scope.spawn(note_deaths).join().unwrap()));
         NodeTask::start(settings);
+        eventually("the node serves", async || site.client.status(&id).await.is_ok()).await;
         let is_taken = async || site.client.status(&id).await.unwrap().attempts > attempts;
         let wait =
             tokio::time::timeout(Duration::from_secs(10), eventually("a successor", is_taken));

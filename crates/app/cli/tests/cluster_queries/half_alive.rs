@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use contrail_api::{EpochList, QueryState};
+use contrail_api::{EpochList, ErrorCode, QueryState};
 use contrail_client::{Client, Error};
 use contrail_engine::Launcher;
 use contrail_launcher::testing::TestCluster;
@@ -120,7 +120,9 @@ async fn a_query_that_nobody_reads_ends_though_no_reaper_has_the_store() {
     let id = site.client.submit(&recording, &query).await.unwrap().id;
     coordinator.stop().await;
 
-    for mut stranded in reapers.map(settings_of) {
+    for (mut stranded, generation) in reapers.map(settings_of).into_iter().zip(1..) {
+        // They share no work, since a planner cannot tell them from a sound worker on a busy machine.
+        stranded.limits.generation = generation;
         stranded.store.endpoints = vec![format!("https://{nowhere}")];
         NodeTask::start(stranded);
     }
@@ -131,6 +133,40 @@ async fn a_query_that_nobody_reads_ends_though_no_reaper_has_the_store() {
     let status = ended(&site.client, &id).await;
     assert_eq!((status.state, status.coordinator), (QueryState::Done, format!("node-{sound}")));
     assert_answer(&site.client, &id, &expected).await;
+}
+
+/// The node with the lower ID never has the store, without which no query can be removed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_expires_though_the_first_reaper_has_no_store() {
+    let (_hole, nowhere) = black_hole().await;
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let client = Client::new(&cluster.client_settings().unwrap()).unwrap();
+    let mut site = Site { cluster, client };
+    let mut by_id = [0, 1].map(|index| (index, site.cluster.node_settings(index).unwrap()));
+    by_id.sort_by_key(|(_, settings)| PeerId::fresh(&settings.name));
+    let [(first, mut stranded), (second, mut sound)] = by_id;
+    site.client = site.through(second);
+
+    let mut node = NodeTask::start(sound.clone());
+    eventually("the node serves", async || site.client.cluster().await.is_ok()).await;
+    let id = site.client.submit(&site.record_echo(1).await, &echo(1).0).await.unwrap().id;
+    assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
+    node.stop().await;
+
+    stranded.store.endpoints = vec![format!("https://{nowhere}")];
+    (stranded.limits.query_retention_seconds, sound.limits.query_retention_seconds) = (1, 1);
+    let (name, reaper) = (stranded.name.clone(), site.through(first));
+    NodeTask::start(stranded);
+    let is_listed = async || {
+        reaper.cluster().await.is_ok_and(|all| all.nodes.iter().any(|node| node.name == name))
+    };
+    eventually("the reaper is a member", is_listed).await;
+    NodeTask::start(sound);
+    let is_gone = async || {
+        let status = site.client.status(&id).await;
+        status.is_err_and(|error| error.code() == Some(ErrorCode::UnknownQuery))
+    };
+    eventually("the query expires", is_gone).await;
 }
 
 /// Pauses the gateways, and has node-0 begin a query that needs them only to store its answer.

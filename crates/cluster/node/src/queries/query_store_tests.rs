@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::future::ready;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use contrail_api::{AnswerSummary, ApiError, ErrorCode, JobKind, Progress, QueryState};
 use contrail_etcd::{Etcd, Lease, Txn, TxnOp};
@@ -10,6 +10,7 @@ use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Peer, PeerId};
 use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
+use futures::future::try_join_all;
 
 use super::calendar::Calendar;
 use super::failures::RecentAdvances;
@@ -238,6 +239,27 @@ async fn a_flood_of_queries_expires_only_those_of_its_own_user() {
     assert_eq!(bench.query_store.expired(0, 3).await.unwrap(), ids[1..3]);
 }
 
+/// All users tie. Each reaper reads its list at another stage of the first one's work.
+#[tokio::test(flavor = "multi_thread")]
+async fn reapers_that_expire_at_once_leave_as_many_queries_as_one_would() {
+    const USERS: u64 = 12;
+    const KEPT: u64 = USERS / 2;
+    let bench = Bench::start().await;
+    let query_store = &bench.query_store;
+    for user in 0..USERS {
+        let claim = bench.create_as(&format!("user-{user}"), "key").await.unwrap();
+        assert!(bench.finish(&claim).await);
+    }
+    let mut due = query_store.expired(0, KEPT).await.unwrap();
+    assert_eq!(due.len() as u64, USERS - KEPT);
+    while !due.is_empty() {
+        assert_eq!(query_store.expired(0, KEPT).await.unwrap(), due);
+        let snapshot = query_store.read(due.remove(due.len() / 2)).await.unwrap();
+        query_store.forget(&snapshot).await.unwrap();
+    }
+    assert_eq!(query_store.expired(0, KEPT).await.unwrap(), []);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_link_replaces_one_that_ended_or_expired_and_left_its_key() {
     let bench = Bench::start().await;
@@ -277,6 +299,29 @@ async fn a_longer_retention_does_not_take_short_steps_for_long_ones() {
     assert!(short.turn().await.unwrap() > 0);
     let mut long = Calendar::new(bench.etcd.clone(), Duration::from_secs(86_400));
     assert_eq!(long.turn().await.unwrap(), 0, "nothing here is a day old");
+}
+
+/// A slow machine only makes the query older.
+#[tokio::test(flavor = "multi_thread")]
+async fn reapers_that_share_the_calendar_count_no_time_twice() {
+    const RETENTION: Duration = Duration::from_secs(1);
+    let bench = Bench::start().await;
+    let claim = bench.create("key").await.unwrap();
+    let before_its_end = Instant::now();
+    assert!(bench.finish(&claim).await);
+    let mut calendars = [(); 4].map(|()| Calendar::new(bench.etcd.clone(), RETENTION));
+    for round in 0.. {
+        // One pair has the duty while the other is away, and the two of a pair race for each step.
+        let pair = &mut calendars[round % 2 * 2..][..2];
+        try_join_all(pair.iter_mut().map(Calendar::turn)).await.unwrap();
+        tokio::time::sleep(pair[0].step_length() * 4).await;
+        let horizons = try_join_all(pair.iter_mut().map(Calendar::turn)).await.unwrap();
+        let horizon = horizons[0].max(horizons[1]);
+        if bench.query_store.expired(horizon, u64::MAX).await.unwrap() == [claim.id] {
+            break;
+        }
+    }
+    assert!(before_its_end.elapsed() >= RETENTION, "{:?}", before_its_end.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -25,6 +25,9 @@ use crate::stored::unavailable;
 const REAPERS: usize = 3;
 /// With the lease's 2 s and etcd's half second to notice its end, this makes a takeover within 3 s.
 const ORPHAN_POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// A reaper without the store leaves orphans to the others for this long. Giving way is not enough,
+/// since a stand-in that is merely busy gives way too, and may pause for its workers besides.
+const STAND_IN_HEAD_START: Duration = Duration::from_secs(2);
 const ADOPTIONS_AT_ONCE: usize = 8;
 const EXPIRY_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const EXPIRIES_AT_ONCE: usize = 16;
@@ -87,6 +90,9 @@ impl Queries {
 
     async fn adopt_orphans(self: &Arc<Self>) -> Result<(), ApiError> {
         let mut orphans = self.query_store.orphans().await?;
+        if !orphans.is_empty() {
+            self.parts.health.await_store(STAND_IN_HEAD_START).await;
+        }
         // The reapers then mostly try different ones.
         orphans.shuffle(&mut rand::rng());
         let adopt = |id| async move {
