@@ -64,6 +64,10 @@ pub(crate) const BULK_LASTS_MIN: Duration = Duration::from_millis(500);
 /// time that grows by the factor. Their costs differ a thousandfold, so the first must not hold up all.
 pub(crate) const FIRST_LEVEL_LASTS: Duration = Duration::from_secs(2);
 pub(crate) const LEVEL_FACTOR: u64 = 4;
+/// From this level on, which begins at two minutes of all its cores, a job is served as [`Class::Batch`] at best.
+pub(crate) const SERVED_AS_BATCH_FROM_LEVEL: u32 = 4;
+/// From this one on, which begins at half an hour, it is served as [`Class::Bulk`] at best.
+pub(crate) const SERVED_AS_BULK_FROM_LEVEL: u32 = 6;
 /// A wide query that needs no replay is served as an interactive one until its tasks have lasted this long together.
 pub(crate) const LIGHT_PASS_TICKS: u64 = 20;
 /// Until it has been measured, a replay under `index` is taken to cost this many ordinary ones.

@@ -204,6 +204,80 @@ fn a_small_narrow_query_does_not_wait_for_an_endless_one() {
     });
 }
 
+/// The wait of a cold query on three cores: alone, and beside another user's endless narrow one.
+fn waits_beside_an_endless_query(seed: u64, policy: Policy, strategy: Strategy) -> [Duration; 2] {
+    [false, true].map(|has_endless| {
+        let (mut cluster, nodes) = cluster(seed, 3, 1);
+        cluster.pace.best_luck = 1.0;
+        let parts = [[0.0, 0.1], [0.9, 1.0]];
+        let question = spanning(&mut cluster).question_between(parts, policy, strategy);
+        if has_endless {
+            Asker::new(&mut cluster, 1, Strategy::Backward, seconds(100_000))
+                .ask(&mut cluster, nodes[0]);
+        }
+        cluster.run_for(seconds(5));
+        cluster.pace.replay = seconds(6);
+        let query = admit(&mut cluster, nodes[1], &question.unwrap());
+        assert!(cluster.run_until(DEADLINE, is_answered(query)), "it starves");
+        cluster.wait(query).unwrap()
+    })
+}
+
+#[test]
+fn nor_does_a_small_wide_one() {
+    check(6, |seed| {
+        let [alone, beside] =
+            waits_beside_an_endless_query(seed, Policy::Data, Strategy::PruneThenForward);
+        assert!(beside <= 2 * alone, "{alone:?} became {beside:?}");
+        Tally::default()
+    });
+}
+
+#[test]
+fn nor_does_a_small_one_under_index() {
+    check(6, |seed| {
+        let [alone, beside] =
+            waits_beside_an_endless_query(seed, Policy::Index, Strategy::Backward);
+        assert!(beside <= 2 * alone, "{alone:?} became {beside:?}");
+        Tally::default()
+    });
+}
+
+/// The six cores could answer 120 of the later ones in that minute.
+#[test]
+fn a_narrow_query_of_an_hour_keeps_its_share_beside_later_ones() {
+    let (mut cluster, nodes) = cluster(0, 3, 2);
+    cluster.pace.best_luck = 1.0;
+    Asker::new(&mut cluster, 1, Strategy::Backward, seconds(6 * 3600)).ask(&mut cluster, nodes[0]);
+    let mut later = askers(&mut cluster, 2, 2, seconds(3));
+    cluster.run_for(seconds(1));
+    keep_asking(&mut cluster, &mut later, seconds(60), |_| false);
+    let answered = cluster.tally.count("queries answered");
+    assert!(answered <= 60, "{answered} were answered");
+}
+
+/// It takes a minute alone, and the wide one a tenth of that.
+#[test]
+fn a_narrow_query_of_a_minute_still_goes_before_a_smaller_wide_one() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 1);
+        cluster.pace.best_luck = 1.0;
+        let parts = [[0.0, 0.1], [0.9, 1.0]];
+        let wide = spanning(&mut cluster).question_between(
+            parts,
+            Policy::Data,
+            Strategy::PruneThenForward,
+        );
+        let narrow = Asker::new(&mut cluster, 1, Strategy::Backward, seconds(180))
+            .ask(&mut cluster, nodes[0]);
+        cluster.pace.replay = seconds(18);
+        let wide = admit(&mut cluster, nodes[1], &wide.unwrap());
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.ending(wide), None, "it went first");
+        finish_with_answers(cluster, &[narrow, wide])
+    });
+}
+
 /// A node of one core, on which a pass that takes so many times as long as usual, and so many percent of the memory, has
 /// had a minute beside steady narrow queries.
 fn beside_a_long_task(seed: u64, factor: u32, percent: u64) -> (Cluster, QueryId, Vec<Asker>) {

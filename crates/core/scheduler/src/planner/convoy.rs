@@ -82,7 +82,7 @@ impl JobEntry {
     /// for a stream of later jobs, for a much more expensive one, or for another's reader.
     fn lag_behind(&self, leader: &JobEntry, context: &Context) -> Option<u64> {
         let is_company = self.added_at < leader.added_at.after(COME_TOGETHER_WITHIN)
-            && self.tier() <= (leader.class, leader.level + 1)
+            && self.tier() <= (leader.tier().0, leader.level + 1)
             && !self.waits_for_reader(context);
         let (&(own, direction), &(ahead, leaders_direction)) =
             (self.dataflow.wants.first()?, leader.dataflow.wants.first()?);

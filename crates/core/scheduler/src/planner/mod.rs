@@ -41,8 +41,8 @@ use crate::{
     tuning::{
         BULK_COST_FACTOR, BULK_LASTS_MIN, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR,
         LIGHT_PASS_TICKS, LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS,
-        STARVED_AFTER, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
-        WIDE_READ_LASTS_MIN,
+        SERVED_AS_BATCH_FROM_LEVEL, SERVED_AS_BULK_FROM_LEVEL, STARVED_AFTER, SURVEY_LASTS,
+        SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE, WIDE_READ_LASTS_MIN,
     },
     units::Tick,
 };
@@ -738,8 +738,15 @@ fn level_of(seconds: f64) -> u32 {
 }
 
 impl JobEntry {
+    /// The class and the level in which it is served. A long job is no quick question, whatever its shape, so
+    /// smaller queries of later classes go first.
     fn tier(&self) -> (Class, u32) {
-        (self.class, self.level)
+        let best = match self.level {
+            SERVED_AS_BULK_FROM_LEVEL.. => Class::Bulk,
+            SERVED_AS_BATCH_FROM_LEVEL.. => Class::Batch,
+            _ => Class::Lookup,
+        };
+        (self.class.max(best), self.level)
     }
 
     /// Whether it has had text to take for so long that it ends at no pace that another should wait for.
@@ -764,8 +771,8 @@ impl JobEntry {
             JobPhase::Asking(judge) if judge == worker => Admission::Ask,
             _ => return None,
         };
-        let JobEntry { class, level, ticket, is_cold, is_expensive, .. } = *self;
-        let tier = if self.is_light { (Class::Interactive, 0) } else { (class, level) };
+        let JobEntry { class, ticket, is_cold, is_expensive, .. } = *self;
+        let tier = if self.is_light { (Class::Interactive, 0) } else { self.tier() };
         Some(JobOrder {
             id,
             job: Some(self.job.clone()),

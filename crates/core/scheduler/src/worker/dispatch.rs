@@ -25,6 +25,8 @@ pub(super) struct Priority {
     rank: u64,
     pub(super) is_replay: bool,
     pub(super) user: UserId,
+    /// Later queries must leave its job a share. A long one keeps that right when it is served in a later class.
+    pub(super) keeps_share: bool,
 }
 
 /// A job's ticket, and its ID to order those that came at the same moment.
@@ -84,6 +86,7 @@ impl Worker {
                     rank: order.rank,
                     is_replay,
                     user: job.job.user,
+                    keeps_share: class.min(job.class) <= Class::Batch,
                 };
                 let best = priorities.entry(*id).or_insert(priority);
                 *best = priority.min(*best);
@@ -229,8 +232,7 @@ impl Worker {
     /// An accepted query loses little work to a later one: its replay first seals what it has, unless a lookup waits.
     fn preempt(&mut self, (own, id): (Priority, TaskId), by: Priority, context: &mut Context) {
         let entry = self.tasks.get_mut(&id).expect("it is queued");
-        let is_spared =
-            own.class <= Class::Batch && own.arrival < by.arrival && by.class != Class::Lookup;
+        let is_spared = own.keeps_share && own.arrival < by.arrival && by.class != Class::Lookup;
         let is_worth_it = entry.has_much_unsealed() || self.floor.has_lent(own.job());
         if let Some(cut) = entry.worthwhile_cut().filter(|_| is_spared && is_worth_it)
             && context.now

@@ -26,7 +26,7 @@ use super::{
     entry::{Entry, State},
 };
 use crate::{
-    Class, JobId, TaskId, UserId,
+    JobId, TaskId, UserId,
     peer::Context,
     tuning::{
         FIRST_OVERDUE_LIMIT, FLOOR_PART, LEASE_LASTS, LENT_AT_ONCE, LENT_AT_ONCE_LEVEL, LENT_PART,
@@ -298,7 +298,7 @@ impl Worker {
 
     /// A query gives way to one later query, but does not lose its share to a stream of them.
     fn note_overtaking(&mut self, Candidate { priority: own, task }: Candidate, now: Tick) {
-        if own.class <= Class::Batch && self.tasks[&task].is_harried(now) {
+        if own.keeps_share && self.tasks[&task].is_harried(now) {
             self.floor.waits.entry(own.job()).or_default().is_overtaken = true;
         }
         let overtakes = |(other, id): &&(Priority, TaskId)| {
@@ -312,7 +312,7 @@ impl Worker {
         let Some((other, _)) = overtakers.next() else { return };
         let wait = self.floor.waits.entry(own.job()).or_default();
         let is_another = *wait.let_by.get_or_insert(other.job()) != other.job();
-        if own.class <= Class::Batch {
+        if own.keeps_share {
             wait.is_overtaken |= is_another;
             wait.lent += (1 + overtakers.count()) as f64 / f64::from(self.limits.cores);
         }

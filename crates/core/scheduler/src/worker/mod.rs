@@ -497,7 +497,8 @@ impl Worker {
             Scope::Job(_) => (None, Room::default()),
         };
         let cores = self.limits.cores;
-        let cold = session.jobs.values().filter(|claim| claim.is_cold).map(|claim| claim.class);
+        let served_as = |claim: &Claim| claim.class.max(claim.tier.0);
+        let cold = session.jobs.values().filter(|claim| claim.is_cold).map(served_as);
         let capacity = Capacity {
             cores,
             idle_cores: self.idle_cores(cold.min().unwrap_or(Class::Background), cores),
