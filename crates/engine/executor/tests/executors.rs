@@ -260,7 +260,7 @@ const WITHOUT_THE_FRONT: &str = r#"
     kill -STOP $PPID
     until all_stopped $PPID; do sleep 0.01; done
     kill -CONT $1
-    until all_stopped $1 || [ $(mebibytes $1) -ge 256 ] || [ $SECONDS -ge 60 ]; do sleep 0.01; done
+    until all_stopped $1 || [ $(mebibytes $1) -ge 256 ]; do sleep 0.01; done
     mebibytes $1
 "#;
 
