@@ -261,7 +261,12 @@ impl Catalog {
             changes.push(TxnOp::delete(name_key(old_name), None));
             changes.push(put(name_key(&label.name), &name));
         }
-        changes.push(folder.replace(&relabelled));
-        self.change(conditions, changes).await
+        let label_mark = rand::random();
+        changes.push(folder.replace(&Folder { label_mark, ..relabelled }));
+        if self.change(conditions, changes).await? {
+            return Ok(true);
+        }
+        // etcd may have applied one copy of the write, and answered another.
+        Ok(self.folder(name).await?.is_some_and(|folder| folder.value.label_mark == label_mark))
     }
 }

@@ -119,6 +119,9 @@ pub(crate) struct Folder {
     /// How many lengths the run may have before all of its owner's are counted again.
     #[serde(default)]
     pub(crate) lengths_allowed: u64,
+    /// A random number, by which the latest change of the label knows its own write.
+    #[serde(default)]
+    pub(crate) label_mark: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -350,6 +353,7 @@ impl Folder {
             aging_since: None,
             renewal: 0,
             lengths_allowed: 0,
+            label_mark: 0,
         }
     }
 

@@ -1,10 +1,11 @@
 //! Several claims on one recording, and their names.
 
-use contrail_catalog::{Catalog, Error, Shelf, User, exists, pin, unpin};
-use contrail_etcd::{Txn, TxnOp};
+use contrail_catalog::{Catalog, Choice, Error, Label, Shelf, User, exists, pin, unpin};
+use contrail_etcd::{HEDGE_AFTER, Txn, TxnOp};
 use contrail_recording::ChunkHash;
 use contrail_store::ChunkCache;
 use object_store::ObjectStoreExt;
+use tokio::time::timeout;
 
 use crate::fixture::{Fixture, Sample, assert_renewed, user};
 
@@ -159,4 +160,36 @@ async fn nothing_is_deleted_under_a_query_in_the_middle_of_an_upgrade() {
     assert!(matches!(catalog.delete(sample.id, None, &ada).await, Err(Error::InUse { .. })));
     apply(node(1, "new")).await;
     catalog.delete(sample.id, None, &ada).await.unwrap();
+}
+
+/// A slow etcd gets several copies of a write, and may first answer one that comes too late. If the
+/// check were then shown the request's own label, a removal of readers would be audited as none.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_readers_is_not_checked_against_its_own_write() {
+    let (Fixture { catalog, cluster, .. }, ada) = (&Fixture::start().await, user("ada"));
+    let members = ["etcd-0", "etcd-1", "etcd-2"];
+    let samples = Vec::from_iter((1..=12).map(Sample::new));
+    for sample in &samples {
+        sample.upload(catalog).await.unwrap();
+    }
+    for sample in &samples {
+        let readers = vec!["user:bob".to_owned()];
+        let check = |label: &Label| {
+            assert_ne!(label.readers.as_ref(), Some(&readers));
+            members.iter().for_each(|member| cluster.pause(member).unwrap());
+            Ok(())
+        };
+        let change =
+            catalog.set_readers_if(sample.id, Choice::default(), &ada, readers.clone(), check);
+        let mut change = Box::pin(change);
+        let outcome = loop {
+            let waited = timeout(3 * HEDGE_AFTER, &mut change).await;
+            members.iter().for_each(|member| cluster.resume(member).unwrap());
+            if let Ok(outcome) = waited {
+                break outcome;
+            }
+        };
+        // The call's own deadline may pass while etcd is made to wait.
+        assert!(matches!(outcome, Ok(_) | Err(Error::Etcd(_))), "{outcome:?}");
+    }
 }

@@ -28,7 +28,7 @@ pub(crate) struct Fixture {
     pub(crate) catalog: Catalog,
     pub(crate) etcd: Etcd,
     pub(crate) store: Arc<Hesitant>,
-    _cluster: TestCluster,
+    pub(crate) cluster: TestCluster,
 }
 
 pub(crate) struct Sample {
@@ -107,7 +107,7 @@ impl Fixture {
         let credentials = Credentials { authority, certificate, key };
         let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap();
         let (catalog, store) = empty_catalog(&etcd);
-        Fixture { catalog, etcd, store, _cluster: cluster }
+        Fixture { catalog, etcd, store, cluster }
     }
 
     pub(crate) async fn reset(&mut self) {
