@@ -10,6 +10,7 @@ So one user with some hundred claims could fill `recordings_per_cluster`, and st
 **Tests.** In `cluster/catalog/tests/catalog/quota.rs`: `uploads_that_begin_together_pass_no_limit_together`, `nor_do_labels_that_grow_together` and `lengths_that_are_saved_together_skip_no_count_of_their_users_lengths`. All failed before.
 
 **Cost.** One more read of etcd for each new upload, and one more write for every 50 lengths. Within 40 recordings of a limit a user's additions succeed one at a time, so of many at once some are `unavailable`, and must be repeated.
+With eight tries, that befell 5 of 50 uploads at half of a quota of 100. An upload now has 64 (`uploads_that_fit_a_small_quota_together_all_begin`).
 etcd has a new key and a new field, which 0.1.0 ignores. Its nodes count no additions.
 
 **Other ways.** To demand that the user has added nothing would make all of a user's uploads conflict, and each repeat reads the whole catalog. To write first and undo afterwards fails if the client drops its request in between.

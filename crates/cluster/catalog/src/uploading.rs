@@ -17,6 +17,8 @@ use crate::turns::{Turn, USUAL_MANIFEST_BYTES_MAX};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId};
 
 const OPEN_UPLOADS_PER_USER_MAX: usize = 256;
+/// A try is lost only to another addition of the same user, so this many at once all get an answer.
+const BEGIN_ATTEMPTS_MAX: usize = 64;
 const CHECKS_AT_ONCE: usize = 64;
 
 /// Who asks for a change.
@@ -60,7 +62,7 @@ impl Catalog {
             return Ok(entry.folder);
         }
         let (upload, folder) = (UploadId::random(), Folder::new(recording, label));
-        for _ in 0..ATTEMPTS_MAX {
+        for _ in 0..BEGIN_ATTEMPTS_MAX {
             if let Some(upload) = self.resume_or_register(user, upload, &folder).await? {
                 return Ok(upload);
             }

@@ -112,6 +112,14 @@ async fn nor_do_labels_that_grow_together() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn uploads_that_fit_a_small_quota_together_all_begin() {
+    let fixture = Fixture::start().await;
+    let catalog = fixture.catalog.clone().with_quota(Quota { recordings: 30, lengths: 100 });
+    let (ada, label) = (user("ada"), named("run"));
+    try_join_all((0..30).map(|_| catalog.begin(&ada, &label, None))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn lengths_that_are_saved_together_skip_no_count_of_their_users_lengths() {
     let fixture = Fixture::start().await;
     // A run counts them at every third of its own.
