@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use contrail_engine::Engine;
+use contrail_engine::{Engine, StoreAccess};
 use contrail_etcd::Etcd;
 use contrail_peers::{Dialer, Member, Peer, Roster};
 use contrail_store::Gateways;
@@ -79,12 +79,7 @@ impl Health {
         let tell_engine = async {
             let mut changes = self.conditions.subscribe();
             while changes.changed().await.is_ok() {
-                let is_unfit = self.has(&[
-                    HealthCondition::NoCatalog,
-                    HealthCondition::NoStore,
-                    HealthCondition::Slow,
-                ]);
-                engine.set_reaches_store(!is_unfit);
+                engine.set_store_access(self.store_access());
                 engine.set_store_is_down(self.has(&[HealthCondition::NoStore]));
             }
         };
@@ -120,6 +115,16 @@ impl Health {
             self.watch_others_reach(),
             self.watch_pace()
         );
+    }
+
+    fn store_access(&self) -> StoreAccess {
+        if self.has(&[HealthCondition::NoCatalog, HealthCondition::NoStore]) {
+            StoreAccess::Lost
+        } else if self.has(&[HealthCondition::Slow]) {
+            StoreAccess::Slow
+        } else {
+            StoreAccess::Prompt
+        }
     }
 
     /// For work that may have to look in the catalog.

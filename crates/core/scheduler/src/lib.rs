@@ -38,7 +38,7 @@ pub use contrail_passes::{Helpers, InTurn, Leg};
 pub use event::{Event, TraceEntry};
 pub use execute::{Host, LinkOutcome, OutputKind, execute, read_manifest};
 pub use job::{Class, Extent, Failure, Job, Layout, Method, Series, Stage};
-pub use message::{EpochView, Message, Progress};
+pub use message::{EpochView, Message, Progress, StoreAccess};
 pub use outputs::DueOutputs;
 pub use peer::{Effect, Limits, Member, Peer};
 pub use preference::Preference;

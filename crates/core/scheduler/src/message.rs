@@ -169,6 +169,16 @@ pub(crate) struct Report {
     pub(crate) capacity: Capacity,
 }
 
+/// How well a worker reads the store, from the worst to the best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StoreAccess {
+    #[default]
+    Lost,
+    /// The node is short of CPU, so it is slow at everything. Its work does end.
+    Slow,
+    Prompt,
+}
+
 /// What a worker can offer one planner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Capacity {
@@ -180,8 +190,7 @@ pub(crate) struct Capacity {
     pub(crate) task_memory_bytes: u64,
     /// The most that one job may keep in files other than summaries.
     pub(crate) scratch_bytes: u64,
-    /// False while the worker cannot read the store.
-    pub(crate) reaches_store: bool,
+    pub(crate) store: StoreAccess,
     /// Its executors freeze or crash, even without a guest.
     pub(crate) is_sick: bool,
     /// The greatest ticket that it has seen. A new job takes one that is greater than all of these.
@@ -311,7 +320,7 @@ impl Scope {
 impl Capacity {
     /// Whether the worker knows of nothing that is wrong with it.
     pub(crate) fn is_sound(&self) -> bool {
-        self.reaches_store && !self.is_sick
+        self.store == StoreAccess::Prompt && !self.is_sick
     }
 }
 

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Answer, BlobId, Class, EpochView, Event, ExecutorId, Failure, Grant, Job, JobId,
-    Load, Message, NodeId, Output, Position, Progress, QueryId, Series, Stored, TaskError, TaskId,
-    TraceEntry,
+    Load, Message, NodeId, Output, Position, Progress, QueryId, Series, StoreAccess, Stored,
+    TaskError, TaskId, TraceEntry,
     client::Client,
     message::{Body, JobState, Request, Scope, Status},
     planner::Planner,
@@ -217,8 +217,8 @@ impl Peer {
         }
     }
 
-    pub fn set_reaches_store(&mut self, reaches_store: bool) {
-        self.worker.reaches_store = reaches_store;
+    pub fn set_store_access(&mut self, access: StoreAccess) {
+        self.worker.store = access;
     }
 
     /// What the disk can take of summaries, those that it has included.

@@ -43,7 +43,7 @@ use contrail_query::{Policy, Query};
 use contrail_recording::{Lineage, Recording, RecordingId};
 pub use contrail_scheduler::{
     Admission, BlobId, Class, EpochView, Failure, Leg, Load, Member, NodeId, Preference, Progress,
-    QueryId, UserId,
+    QueryId, StoreAccess, UserId,
 };
 use contrail_scheduler::{Message, Method};
 use object_store::ObjectStore;
@@ -403,8 +403,8 @@ impl Engine {
         self.0.with_peer(|peer| peer.suspect(node));
     }
 
-    pub fn set_reaches_store(&self, reaches_store: bool) {
-        self.0.with_peer(|peer| peer.set_reaches_store(reaches_store));
+    pub fn set_store_access(&self, access: StoreAccess) {
+        self.0.with_peer(|peer| peer.set_store_access(access));
     }
 
     /// While it is, queries do without their graphs where summaries are at hand.

@@ -220,6 +220,21 @@ fn queries_end_though_one_node_cannot_read_the_store() {
 }
 
 #[test]
+fn they_end_too_if_all_the_other_nodes_are_slow() {
+    check(20, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2 + seed as usize % 5, 2);
+        let [earlier, later] = [(); 2].map(|()| question(&subject(&mut cluster, 12), seed));
+        let earlier = admit(&mut cluster, nodes[0], &earlier);
+        let later = admit(&mut cluster, nodes[0], &later);
+        nodes.iter().for_each(|node| cluster.report_slowness(*node));
+        cluster.deny_store(nodes[seed as usize % 2]);
+        cluster.await_endings(DEADLINE);
+        cluster.calm();
+        finish_with_answers(cluster, &[earlier, later])
+    });
+}
+
+#[test]
 fn a_coordinator_that_is_cut_off_for_a_few_seconds_keeps_its_workers() {
     check(30, |seed| {
         let (mut cluster, mut others) = cluster(seed, 10, 1);

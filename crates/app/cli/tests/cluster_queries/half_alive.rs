@@ -120,9 +120,7 @@ async fn a_query_that_nobody_reads_ends_though_no_reaper_has_the_store() {
     let id = site.client.submit(&recording, &query).await.unwrap().id;
     coordinator.stop().await;
 
-    for (mut stranded, generation) in reapers.map(settings_of).into_iter().zip(1..) {
-        // They share no work, since a planner cannot tell them from a sound worker on a busy machine.
-        stranded.limits.generation = generation;
+    for mut stranded in reapers.map(settings_of) {
         stranded.store.endpoints = vec![format!("https://{nowhere}")];
         NodeTask::start(stranded);
     }

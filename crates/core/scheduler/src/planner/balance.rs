@@ -12,7 +12,7 @@ use super::{
     workers::{Assignment, Replay, Split},
 };
 use crate::{
-    Event, Method, NodeId, Phase, TaskId,
+    Event, Method, NodeId, Phase, StoreAccess, TaskId,
     peer::Context,
     tuning::{
         CONFIRMATION_LASTS, EXCLUSION_MAX, FAILURE_BACKOFF, FIRST_RESTORE_ESTIMATE, PLAIN_SPEEDUP,
@@ -139,8 +139,8 @@ impl Planner {
             let is_due = context.now.since(assignment.assigned_at) >= CONFIRMATION_LASTS * backoff;
             let is_stuck = match replay.phase() {
                 Phase::Waiting => is_due && capacity.idle_cores == 0,
-                _ if !capacity.reaches_store => {
-                    stalled >= CONFIRMATION_LASTS && self.can_avoid_store_outage()
+                _ if capacity.store != StoreAccess::Prompt => {
+                    stalled >= CONFIRMATION_LASTS && self.has_better_access_than(capacity.store)
                 }
                 _ => {
                     has_evidence
@@ -155,8 +155,8 @@ impl Planner {
         stuck.into_iter().map(|(_, id)| id).collect()
     }
 
-    pub(super) fn can_avoid_store_outage(&self) -> bool {
-        self.workers.live().any(|(_, view)| view.capacity.reaches_store)
+    pub(super) fn has_better_access_than(&self, access: StoreAccess) -> bool {
+        self.workers.live().any(|(_, view)| view.capacity.store > access)
     }
 
     /// Leaves a gap, which the next placement cuts up for the idle cores.

@@ -60,8 +60,7 @@ impl Planner {
 
         for id in self.workers.views[&from].tasks.clone() {
             let Some(assignment) = self.workers.assignments.get(&id) else { continue };
-            let is_stranded =
-                assignment.uses_graph && !capacity.reaches_store && self.can_avoid_store_outage();
+            let is_stranded = assignment.uses_graph && self.has_better_access_than(capacity.store);
             let report = tasks.iter().find(|task| task.id == id);
             let has_ended = report.is_some_and(|task| task.outcome.is_some());
             match report {

@@ -1,6 +1,7 @@
 //! What a planner knows of its workers, and the tasks that it has assigned to them.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -164,7 +165,7 @@ impl Workers {
     pub(super) fn usable(&self, appetite: Appetite, now: Tick) -> Vec<NodeId> {
         let trouble = |id: NodeId, view: &View| {
             let (capacity, is_withheld) = (view.capacity, self.quarantine.withholds(id, view));
-            (capacity.is_sick, !capacity.reaches_store, is_withheld, now < view.avoided_until)
+            (capacity.is_sick, Reverse(capacity.store), is_withheld, now < view.avoided_until)
         };
         let may_be_used = |view: &View| {
             !view.capacity.is_sick || self.views.values().all(|other| other.state != State::New)

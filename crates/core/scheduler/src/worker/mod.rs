@@ -30,7 +30,7 @@ use self::{
 };
 use crate::{
     Admission, BlobId, Class, Effect, Failure, Job, JobId, Limits, NodeId, Output, Position,
-    Series, Task, TaskError, TaskId, Work,
+    Series, StoreAccess, Task, TaskError, TaskId, Work,
     message::{Body, Capacity, JobOrder, Orders, Report, Room, Scope, TaskOrder},
     peer::Context,
     tuning::{LOOKUPS_PER_CORE, ORPHAN_LASTS, SUSPECT_AFTER, WINDOW_RESETS_AFTER},
@@ -40,7 +40,7 @@ use crate::{
 #[derive(Debug)]
 pub(crate) struct Worker {
     pub(crate) limits: Limits,
-    pub(crate) reaches_store: bool,
+    pub(crate) store: StoreAccess,
     pub(crate) health: Health,
     pub(crate) summaries: Summaries,
     sessions: BTreeMap<SessionId, Session>,
@@ -121,7 +121,7 @@ impl Worker {
     pub(crate) fn new(limits: Limits) -> Worker {
         Worker {
             limits,
-            reaches_store: true,
+            store: StoreAccess::Prompt,
             health: Health::default(),
             summaries: Summaries::new(),
             sessions: BTreeMap::new(),
@@ -505,7 +505,7 @@ impl Worker {
             room,
             task_memory_bytes: self.pool.task_bytes_max(),
             scratch_bytes: self.limits.scratch_bytes,
-            reaches_store: self.reaches_store,
+            store: self.store,
             is_sick: self.health.is_sick(),
             last_ticket: self.last_ticket,
         };

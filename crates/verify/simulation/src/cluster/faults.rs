@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_scheduler::{Failure, NodeId};
+use contrail_scheduler::{Failure, NodeId, StoreAccess};
 use rand::{Rng, seq::IteratorRandom};
 
 use super::{Cluster, Event, tasks::State};
@@ -103,7 +103,12 @@ impl Cluster {
     /// The node cannot read the store, and knows it, until the calm.
     pub fn deny_store(&mut self, id: NodeId) {
         self.storeless.push(id);
-        self.with_peer(id, |peer| peer.set_reaches_store(false));
+        self.with_peer(id, |peer| peer.set_store_access(StoreAccess::Lost));
+    }
+
+    /// The node finds its timers late from now on, and says so. Its work takes no longer.
+    pub fn report_slowness(&mut self, id: NodeId) {
+        self.with_peer(id, |peer| peer.set_store_access(StoreAccess::Slow));
     }
 
     /// Until the calm, each link carries its bulk messages one by one, and takes this long over each.
@@ -122,7 +127,7 @@ impl Cluster {
         self.network.heal();
         (self.fuse, self.sick, self.frozen, self.unwritable) = (None, None, None, None);
         for id in std::mem::take(&mut self.storeless) {
-            self.with_peer(id, |peer| peer.set_reaches_store(true));
+            self.with_peer(id, |peer| peer.set_store_access(StoreAccess::Prompt));
         }
         self.nodes.values_mut().for_each(|node| node.slowness = 1);
         self.announce_members();

@@ -6,7 +6,7 @@ use contrail_machine::Span;
 
 use super::{Cell, Dataflow, Slot, Target};
 use crate::{
-    Blob, EpochInput, Method, NodeId, Stage, Task, TaskId, Work,
+    Blob, EpochInput, Method, NodeId, Stage, StoreAccess, Task, TaskId, Work,
     job::Direction,
     peer::Context,
     planner::{quarantine::Subject, tiling::Tiling, workers::Workers},
@@ -416,7 +416,7 @@ impl Dataflow {
             let is_sound = context.now >= view.distrusted_until
                 && !view.capacity.is_sick
                 && !workers.quarantine.withholds(home, view)
-                && (view.capacity.reaches_store || !needs_store);
+                && (view.capacity.store == StoreAccess::Prompt || !needs_store);
             (is_sound && workers.fits(appetite, view))
                 || workers.usable(appetite, context.now).contains(&home)
         };

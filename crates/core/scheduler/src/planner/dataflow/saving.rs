@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Dataflow, Slot, Target};
 use crate::{
-    Blob, BlobId, Event, NodeId, Output, Stored, TaskId, Work,
+    Blob, BlobId, Event, NodeId, Output, StoreAccess, Stored, TaskId, Work,
     peer::Context,
     planner::workers::Workers,
     tuning::{EPOCHS_PER_TASK_MAX, LOSSES_BEFORE_SAVING},
@@ -46,7 +46,7 @@ impl Dataflow {
         let mut untried = BTreeMap::<NodeId, Vec<Blob>>::new();
         for file in Vec::from_iter(self.files()) {
             let view = workers.views.get(&file.node).filter(|_| workers.is_live(file.node));
-            if view.is_some_and(|view| view.capacity.reaches_store)
+            if view.is_some_and(|view| view.capacity.store == StoreAccess::Prompt)
                 && self.saving.tried.insert((file.node, file.id))
             {
                 untried.entry(file.node).or_default().push(Blob::Stored(file));
