@@ -7,7 +7,7 @@ use std::time::Duration;
 use contrail_query::Policy;
 use contrail_scheduler::{Limits, NodeId, QueryId, TICK, UserId};
 use contrail_simulation::{
-    Cluster, Ending, Fault, Question, Sizes, Strategy, Subject, Tally, run_seeds,
+    Cluster, Cut, Ending, Fault, Question, Sizes, Strategy, Subject, Tally, run_seeds,
 };
 use contrail_testkit::open_bug;
 
@@ -273,6 +273,39 @@ fn a_narrow_query_of_a_minute_still_goes_before_a_smaller_wide_one() {
         cluster.pace.replay = seconds(18);
         let wide = admit(&mut cluster, nodes[1], &wide.unwrap());
         cluster.run_for(seconds(30));
+        assert_eq!(cluster.ending(wide), None, "it went first");
+        finish_with_answers(cluster, &[narrow, wide])
+    });
+}
+
+/// One node alone would need a quarter of an hour for it.
+#[test]
+fn it_does_so_too_if_it_had_few_cores_for_a_moment() {
+    check(4, |seed| {
+        let is_growing = seed % 2 == 0;
+        let (mut cluster, nodes) = cluster(seed, if is_growing { 1 } else { 16 }, 1);
+        cluster.pace.best_luck = 1.0;
+        let parts = [[0.0, 0.1], [0.9, 1.0]];
+        let wide = spanning(&mut cluster).question_between(
+            parts,
+            Policy::Data,
+            Strategy::PruneThenForward,
+        );
+        let narrow = Asker::new(&mut cluster, 1, Strategy::Backward, seconds(960))
+            .ask(&mut cluster, nodes[0]);
+        cluster.run_for(seconds(2));
+        if is_growing {
+            cluster.start(vec![Limits::new(1, 800, u64::MAX); 15]);
+        } else {
+            let planner = cluster.planner(narrow).unwrap();
+            let from = Vec::from_iter(nodes.iter().copied().filter(|&node| node != planner));
+            let (to, lasting) = (vec![planner], Duration::from_millis(1500));
+            cluster.strike(Fault::Cut { from, to, cut: Cut::BothLanes, lasting });
+        }
+        cluster.run_for(seconds(10));
+        cluster.pace.replay = seconds(96);
+        let wide = admit(&mut cluster, nodes[0], &wide.unwrap());
+        cluster.run_for(seconds(25));
         assert_eq!(cluster.ending(wide), None, "it went first");
         finish_with_answers(cluster, &[narrow, wide])
     });

@@ -85,6 +85,10 @@ struct JobEntry {
     /// The best class that it can still have. Only the measured pace of the series can improve again.
     floor: Class,
     level: u32,
+    /// The greatest size that it has had, in seconds of one core.
+    most_work: f64,
+    /// The best class in which that much work is served, on the cores that it has now.
+    served_at_best: Class,
     tier_on_disk: (Class, u32),
     is_cold: bool,
     /// It is a read of a graph that has cost enough to keep others waiting.
@@ -215,6 +219,8 @@ impl Planner {
             floor: class,
             ticket: 0,
             level: 0,
+            most_work: 0.0,
+            served_at_best: Class::Lookup,
             tier_on_disk: (class, 0),
             is_cold: false,
             is_expensive: false,
@@ -558,16 +564,20 @@ impl Planner {
         if class != job.class && job.phase == JobPhase::Running {
             self.workers.events.push((id, Event::Reclassified { class }));
         }
-        let level = match class {
-            Class::Lookup => 0,
+        let work = match class {
+            Class::Lookup => 0.0,
             // Its size is what is usual for its work, so that jobs alike stay in the order of their arrival.
-            Class::Interactive => {
-                let usual = seconds_for(unsealed).max(spent / BULK_COST_FACTOR);
-                level_of(usual / cores)
-            }
-            // A link that somebody waits for goes ahead of those of its size that nobody does.
-            _ => level_of(size) + u32::from(job.job.is_unasked),
+            Class::Interactive => seconds_for(unsealed).max(spent / BULK_COST_FACTOR),
+            _ => spent + expected,
         };
+        // A link that somebody waits for goes ahead of those of its size that nobody does.
+        let gives_way = job.job.is_unasked && class > Class::Interactive;
+        let level = level_of(work / cores) + u32::from(gives_way);
+        job.most_work = job.most_work.max(work);
+        let best = best_class_lasting(job.most_work / cores);
+        if std::mem::replace(&mut job.served_at_best, best) != best {
+            self.workers.notify_all();
+        }
         let is_expensive = match job.job.method {
             Method::Read { .. } if job.job.best_class == Class::Lookup => class != Class::Lookup,
             Method::Read { .. } if job.job.is_one_task() => !is_small,
@@ -737,16 +747,20 @@ fn level_of(seconds: f64) -> u32 {
     turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1)
 }
 
+/// A long job is no quick question, whatever its shape, so smaller queries of later classes go first. A job's own level
+/// never falls and would not do here: a second in which its workers are silent would put it behind those for good.
+fn best_class_lasting(seconds: f64) -> Class {
+    match level_of(seconds) {
+        SERVED_AS_BULK_FROM_LEVEL.. => Class::Bulk,
+        SERVED_AS_BATCH_FROM_LEVEL.. => Class::Batch,
+        _ => Class::Lookup,
+    }
+}
+
 impl JobEntry {
-    /// The class and the level in which it is served. A long job is no quick question, whatever its shape, so
-    /// smaller queries of later classes go first.
+    /// The class and the level in which it is served.
     fn tier(&self) -> (Class, u32) {
-        let best = match self.level {
-            SERVED_AS_BULK_FROM_LEVEL.. => Class::Bulk,
-            SERVED_AS_BATCH_FROM_LEVEL.. => Class::Batch,
-            _ => Class::Lookup,
-        };
-        (self.class.max(best), self.level)
+        (self.class.max(self.served_at_best), self.level)
     }
 
     /// Whether it has had text to take for so long that it ends at no pace that another should wait for.
