@@ -38,6 +38,9 @@ service:
 
 # Our etcd and Ceph, for those who have no etcd and S3. They use the machines' own network and disks.
 store:
+  # Turn it on only if you lack those: it spares you providing them. Off by default, since it needs eight labelled
+  # machines, a privileged namespace and pods of critical priority. No gain over another store was measured.
+  # journal/deploying.md and journal/elastic-pools.md have the design.
   enabled: false
   # A kubelet never evicts a pod of this class. Under any lower one, a full disk would evict the store.
   priorityClassName: system-node-critical

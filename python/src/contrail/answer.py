@@ -108,6 +108,10 @@ class Answer:
                 failing_since = failing_since or time.monotonic()
                 self._transport.recover(error, failing_since)
 
+    # Turn `events` on, here and below, when people will read the table: it spares them joining
+    # positions to events. Off by default; no entry records why, but the client must search for each
+    # event with further requests (`journal/tables-and-alerts.md`). Neither the gain nor that cost
+    # was measured.
     def to_batches(self, *, events: bool = False) -> pa.RecordBatchReader:
         """The table a part at a time, for an answer that is too large to hold."""
         columns = dict.fromkeys(["sink", "source_first", "source_last"], pa.uint64())

@@ -53,9 +53,18 @@ pub(crate) struct Question<'a> {
 #[command(next_help_heading = "On this machine")]
 pub(crate) struct Local {
     /// Use the plain single-threaded pass, against which the engine is checked
+    // It gains an answer that owes nothing to the engine, so turn it on only to check one. No gain
+    // in speed was measured. Off by default, since it interprets on one core, outside the sandbox
+    // (`journal/bugs/s12-commands-replay-unsandboxed.md`). On a busy machine, an early version
+    // took 6 to 13 s for 1e9 instructions of routing under `copy` or `data`
+    // (`journal/bench-oracle.md`).
     #[arg(long)]
     pub(crate) sequential: bool,
     /// Replay the recording even if it is linked; this also holds on a cluster
+    // It gains an answer that owes nothing to the graph, so turn it on to check a linked answer
+    // (`journal/one-benchmark-program.md`) or to time a replay. Off by default, since it is slower:
+    // on a cluster, a narrow query on 5e9 instructions of routing took 1.23 s cold, and a median of
+    // 0.055 s linked (`docs/internals/benchmarks.md`).
     #[arg(long)]
     pub(crate) cold: bool,
     #[command(flatten)]
@@ -70,6 +79,10 @@ pub(crate) struct Resources {
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// A folder for summaries, which spare later queries a replay
+    // Give it when you will ask several questions of a recording that is not linked. On SQLite at
+    // 1e11 instructions, a first question about the state took 398 core-seconds and a second 34.8
+    // (one run, on a busy machine; `journal/questions.md`). Off by default; no entry records why.
+    // It leaves up to `--cache-size` on the disk, and gains a single query nothing.
     #[arg(long, env = "CONTRAIL_CACHE", value_name = "DIR|none", default_value = "none")]
     #[arg(value_parser = values::path_or_nothing())]
     cache: PathBuf,
@@ -77,9 +90,14 @@ pub(crate) struct Resources {
     #[arg(long, value_name = "SIZE", default_value = "20GiB")]
     cache_size: ByteSize,
     /// Write a trace of the query's tasks to this file, which Perfetto opens
+    // Give it to see where a slow query's time went, as `journal/questions.md` did for a second
+    // question. Off by default, since no answer needs the file. Neither a gain nor its cost was
+    // measured.
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
     /// Cut epochs at each multiple of this; it changes the speed, and never the answer
+    // Off by default, since the planner fits its cuts to the work. Give it only to check answers
+    // under other cuts. No gain in speed was measured, and no journal entry covers it.
     #[arg(long, value_name = "N", value_parser = values::positive_count)]
     epoch_instructions: Option<u64>,
 }

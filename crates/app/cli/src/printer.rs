@@ -27,6 +27,9 @@ pub(crate) struct Form {
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Add the number, time, channel and text of each sink's and source's event to a table
+    // Turn it on when people will read the table: it spares them joining positions to events. Off
+    // by default; no entry records why, but the client must look each event up
+    // (`journal/tables-and-alerts.md`). Neither the gain nor that cost was measured.
     #[arg(long)]
     pub(crate) with_events: bool,
 }

@@ -38,6 +38,9 @@ pub(crate) struct ClusterFile {
     /// The user's own S3 store, in place of monitors, storage daemons and gateways.
     pub store: Option<StoreSettings>,
     /// Ceph options that override ours.
+    // None by default: ours keep Ceph's memory and threads modest, since hosts are shared with
+    // workers. Raise `bluestore_cache_size`, for one, on hosts with memory to spare. The gain was
+    // not measured, and no journal entry covers it.
     #[serde(default)]
     pub ceph: BTreeMap<String, String>,
     #[serde(rename = "host")]

@@ -24,6 +24,10 @@ const READY_LIMIT: Duration = Duration::from_secs(300);
 const WAITING_LIMIT: Duration = Duration::from_secs(10);
 /// A fault checker proves itself on a program that was built with this variable set. Nothing at
 /// run time can turn the guard off.
+// Unset by default, since without the guard an old disk lost 100 of 100 acknowledged writes
+// (`journal/rejoin-guard.md`). Only `scripts/plant-bugs` should set it. It shows that the checker
+// can fail: 8 of 1,990 checks of saved queries did, and 3 of 513 of saved recordings
+// (`journal/fault-campaigns.md`). No gain in speed was measured.
 const GUARDING: Guarding = match option_env!("CONTRAIL_BUILD_WITHOUT_REJOIN_GUARD") {
     Some(_) => Guarding::Off,
     None => Guarding::On,

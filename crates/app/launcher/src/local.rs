@@ -40,12 +40,20 @@ pub(crate) struct Shape {
     #[arg(long, default_value = DEFAULT_STORAGE_SIZE)]
     pub storage_size: ByteSize,
     /// Put each process in its own network namespace, so that it can be cut off. Needs root.
+    // Off by default, since it needs root. Turn it on to test partitions, as the timings of faults
+    // in `journal/fault-campaigns.md` did. It gains only that, and its cost was not measured.
     #[arg(long)]
     pub namespaces: bool,
     /// Who may read recordings whose owners have named no readers: user:NAME, group:NAME or everyone.
+    // Sets `Access::default_readers`. Nobody by default, since recordings hold customers' bytes
+    // (`journal/sign-on-and-readers.md`). Give it when the users share all their recordings. It
+    // spares them naming readers, a gain that was not measured.
     #[arg(long = "default-reader", value_name = "READER")]
     pub default_readers: Vec<String>,
     /// Link every upload under this policy, and follow every growing run. May be repeated.
+    // Sets `Limits::link_on_upload`, which has the conditions of these figures. Give it when first
+    // answers must be quick: a followed run's outputs of a minute ago took 0.11 to 0.37 s. Off by
+    // default, since such a run takes 1.6 cores even if nobody asks (`journal/growing-runs.md`).
     #[arg(long, value_name = "POLICY", value_parser = policy)]
     pub link_on_upload: Vec<Policy>,
 }

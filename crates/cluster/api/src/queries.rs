@@ -20,6 +20,10 @@ pub struct NewQuery {
     pub recording: String,
     pub query: Spec,
     /// Answers by replaying, even if the recording is linked.
+    // It gains an answer that owes nothing to the graph, so set it to check a linked answer
+    // (`journal/one-benchmark-program.md`). Off by default, since it is slower: a narrow query on
+    // 5e9 instructions of routing took 1.23 s cold, and a median of 0.055 s linked
+    // (`docs/internals/benchmarks.md`).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cold: bool,
 }

@@ -7,7 +7,13 @@ use crate::Secret;
 #[serde(default, deny_unknown_fields)]
 pub struct Access {
     /// The readers of every recording whose owner has named none.
+    // Nobody by default, since a recording holds every customer's bytes
+    // (`journal/sign-on-and-readers.md`). It spares owners sharing each recording, a gain that was
+    // not measured. Name a group when all its members may see all that is recorded.
     pub default_readers: Vec<String>,
+    // Off by default, since it needs a provider of yours. With it people get their own tokens, with
+    // their groups, and no administrator issues them; that gain was not measured. Set it if you
+    // have an OpenID Connect provider. `journal/sign-on-and-readers.md` has the design.
     pub sign_on: Option<SignOnSettings>,
 }
 
@@ -25,12 +31,23 @@ pub struct SignOnSettings {
     #[serde(default = "default_user_claim")]
     pub user_claim: String,
     /// For a provider that never sends `email_verified`, and lets nobody choose their own address.
+    // Without it nobody can sign on by address through such a provider. That is all it gains, and
+    // nothing was measured. Off by default, since where people can choose their address it lets one
+    // user become another (`journal/bugs/s11-unverified-address.md`). Turn it on only if both
+    // conditions hold.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trust_unverified_email: bool,
     #[serde(default = "default_groups_claim")]
     pub groups_claim: String,
     /// Only its members may sign on.
+    // Off by default, since only you know the group's name. Set it when the provider knows people
+    // who should not get in. It gains only that: nothing was measured, and no journal entry covers
+    // it.
     pub required_group: Option<String>,
+    // Makes its members administrators, so that they need no token issued by hand. Off by default,
+    // since only you know the group's name, and administrators read every recording. Set it if the
+    // provider has a group of just your operators. No gain was measured, and no journal entry
+    // covers it.
     pub administrator_group: Option<String>,
     #[serde(default = "default_session_seconds")]
     pub session_seconds: u64,

@@ -151,13 +151,25 @@ pub struct Limits {
     pub abandoned_upload_seconds: u64,
     /// A recording that has not grown for this long is deleted, unless it is held. With no value,
     /// recordings are kept for ever. Give every node the same.
+    // Off by default, since it deletes what cannot be replaced. It frees the store, and the 1 KB of
+    // etcd that each length takes; the gain was not measured. Set it where recorders run
+    // continuously, or they reach `lengths_per_user` after 86 days between them
+    // (`docs/known-issues.md`). `journal/growing-runs.md` says how ages are counted.
     pub recording_retention_seconds: Option<u64>,
     /// The queries that this node coordinates are cut at every multiple of this, and not where the
     /// planner would. No answer depends on the cuts, which is what it is for checking.
+    // Off by default, since the planner fits its cuts to the work. Set it only to check answers
+    // under other cuts. No gain in speed was measured, and no journal entry covers it.
     pub epoch_instructions: Option<u64>,
     /// Whether a recording is linked once its first query under a policy has been answered.
     pub link_after_queries: bool,
     /// The policies under which every recording is linked as soon as it is uploaded.
+    // Off by default, since each policy costs a link of every upload and the following of every
+    // growing run, whether or not anybody asks: 1.6 cores for a run of 3e12 instructions in six
+    // hours. It spares the first query its replay. On a followed run, the sources of outputs a
+    // minute old took 0.11 to 0.37 s, and those of the newest 6.1 to 10.9 s (routing, 3.9e10
+    // instructions, a busy machine; `journal/growing-runs.md`). The same queries were not measured
+    // without it. Name a policy when first answers must be quick: `table` for people.
     pub link_on_upload: Vec<Policy>,
     /// Nodes of different generations keep apart as those of different builds do. So raising it
     /// rehearses an upgrade.

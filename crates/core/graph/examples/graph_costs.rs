@@ -58,6 +58,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let recording = Recording::open_folder(Path::new(folder))?;
     let policy = Policy::ALL.into_iter().find(|it| it.name() == policy).ok_or("no such policy")?;
+    // Set `GRAPH` to time queries again without linking again. Off by default, since a run that
+    // finds a graph measures no link. The gain was not measured, and no journal entry covers it.
     let (objects, kept) = (InMemory::default(), std::env::var_os("GRAPH"));
     let kept = kept.as_ref().map(Path::new);
     let manifest = match kept.filter(|kept| kept.exists()) {
@@ -275,6 +277,8 @@ impl Graph {
     /// With `DIGEST` in the environment, the parts run in turn and their text is hashed.
     fn one_query(&self, query: &Query, name: &str) {
         let parts = self.plan(query);
+        // Set it to compare two builds' answers, which is all that it gains. Off by default, since
+        // the parts then use one core. That was not measured, and no journal entry covers it.
         let costs = if std::env::var_os("DIGEST").is_some() {
             let mut sink = Sink(0, Some(Sha256::new()));
             let costs =

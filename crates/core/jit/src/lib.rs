@@ -137,6 +137,11 @@ impl Native {
 
     fn listing(&self) -> Option<&Listing> {
         let make = || {
+            // Set `CONTRAIL_INTERPRET` to rule native code out as the cause of a fault, or to check
+            // it, as the oracle of `journal/fault-campaigns.md` did. It gains only that. Unset by
+            // default, since plain replay of routing took about 4 ns an instruction interpreted,
+            // and 1.0 natively (a busy machine; `journal/native-code.md`). It does not reach
+            // executors, which start with an empty environment.
             let is_allowed =
                 std::env::var_os("CONTRAIL_INTERPRET").is_none_or(|set| set.is_empty());
             (is_allowed && x64::runs_here()).then(|| Listing::new(&self.0.program))?

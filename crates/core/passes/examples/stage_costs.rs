@@ -119,6 +119,9 @@ fn run_pass(
         let launched = costs.time(&format!("{pass:?} launch"), || {
             Ok(if has_seeds { stages::launch(alone, summary, pruning)? } else { Vec::new() })
         })?;
+        // Set `SPECULATE` to measure a dense guest's chain. On `learner` at 2e9 instructions it cut
+        // the chain from about 6 s of CPU to 0.03 and 0.31 s (`journal/speculation.md`). Off by
+        // default, since the sweeps took 11.6 s more, which pays only on many cores.
         if step == SUMMARIES_BEFORE_GUESSING
             && pruning.is_none()
             && std::env::var_os("SPECULATE").is_some()

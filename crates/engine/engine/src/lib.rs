@@ -70,6 +70,8 @@ pub struct Config {
     /// For the engine and all its executors together.
     pub memory_bytes: u64,
     /// Where summaries are kept, also for later engines. Without it they are temporary files.
+    // A node has one. A command has none without `--cache`, beside which are the gain, the cost and
+    // when to give it. The figures are from `journal/questions.md`.
     pub cache: Option<PathBuf>,
     /// What summaries may take once no query is using them.
     pub cache_bytes: u64,
@@ -80,6 +82,8 @@ pub struct Config {
     pub cores_per_query: u32,
     /// Cuts epochs at every multiple of this, in place of the planner's choice. No answer depends
     /// on it, which is what it is for checking.
+    // Off unless a setting or a flag gives it, since the planner fits its cuts to the work. No gain
+    // in speed was measured, and no journal entry covers it.
     pub epoch_instructions: Option<u64>,
     /// Must start a process, or a thread, that calls [`serve`].
     pub launcher: Launcher,

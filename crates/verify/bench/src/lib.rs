@@ -69,6 +69,9 @@ struct Options {
     #[arg(long, global = true, value_name = "N")]
     seed: Option<u32>,
     /// Keep the recordings and the oracle's digests here, and use those that are here already
+    // Give it to run one seed again, as when comparing two builds. On a busy machine, an earlier
+    // driver prepared in 61 s with its digests kept, and in 351 and 383 s without
+    // (`journal/bench-oracle.md`). Off by default, since a run draws a fresh seed unless given one.
     #[arg(long, global = true, value_name = "FOLDER", requires = "seed")]
     keep: Option<PathBuf>,
     /// A query or a link that takes longer is stopped, and counts as an endless wait

@@ -30,6 +30,10 @@ pub(crate) struct Arguments {
     #[arg(long, value_parser = values::policy)]
     policy: Option<Policy>,
     /// First delete the graph that is there, or the verdict that it is too large
+    // Turn it on when a graph is damaged, or its verdict may be wrong: one `too_large` came of a
+    // neighbour's use of the disk, and barred linking until it was deleted
+    // (`journal/tenth-size.md`). It gains only that, which was not measured. Off by default, since
+    // it throws a sound graph away too, and pays for a whole link.
     #[arg(long)]
     again: bool,
     /// Print one JSON object

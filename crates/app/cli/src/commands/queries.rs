@@ -20,6 +20,9 @@ pub(crate) struct Submit {
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
     /// Replay the recording even if it is linked
+    // As `Local::cold`, which has the figures: turn it on to check a linked answer
+    // (`journal/one-benchmark-program.md`). It gains only that, and is off since a replay is
+    // slower.
     #[arg(long, conflicts_with = "idempotency_key")]
     cold: bool,
     /// Print the query's status as one JSON object, in place of its ID

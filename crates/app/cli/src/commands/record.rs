@@ -43,6 +43,11 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", value_parser = values::cadence, default_value = "30s")]
     checkpoint_every: Cadence,
     /// Save the run so far at each checkpoint, as --listen and --stdio always do
+    // With it a run can be queried while it grows, and a killed recorder loses only what it has not
+    // saved; that gain has no figure. Turn it on when the traffic is a pipe from a live system. Off
+    // by default; no entry records why. It changes the run's ID, and took 876 MiB in place of 870,
+    // and 33.5 s of user time in place of 32.1 (routing, 1e10 instructions, 721 checkpoints, one
+    // run each on a busy machine; `journal/growing-runs.md`).
     #[arg(long)]
     continuous: bool,
     #[command(flatten)]

@@ -42,9 +42,14 @@ pub struct Shape {
     pub summary_cache_mib: u32,
     /// Give each process a network namespace and a file system of its own. It needs root.
     /// Without it there are no partitions, full disks or lost writes.
+    // Off by default, since it needs root. Turn it on wherever you have that, as `make campaign`
+    // does (`journal/fault-campaigns.md`). How many more bugs it finds was not measured.
     #[arg(long)]
     pub isolated: bool,
     /// Have the nodes follow growing runs, and link every upload, under `data`. Fewer queries then replay.
+    // Off by default, as on a node, and since faults then meet fewer replays. Turn it on to check
+    // following under faults (`docs/internals/reliability.md`). No gain was measured.
+    // `journal/growing-runs.md` covers following, but no entry covers this flag.
     #[arg(long)]
     pub link_on_upload: bool,
 }

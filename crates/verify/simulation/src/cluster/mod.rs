@@ -248,6 +248,8 @@ impl Cluster {
             is_room_enforced: false,
             fuse: None,
             course: DefaultHasher::new(),
+            // Set it to follow one failing seed (`journal/fault-campaigns.md`). Off by default,
+            // since it prints every event. Neither a gain nor its cost was measured.
             is_traced: std::env::var_os("CONTRAIL_TRACE").is_some(),
         }
     }
