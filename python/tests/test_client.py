@@ -8,6 +8,7 @@ from pathlib import Path
 
 import duckdb
 import nbformat
+import pandas as pd
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
@@ -95,6 +96,15 @@ def test_a_search_turns_pages_and_keeps_to_its_limits(link: str, run: Run) -> No
     listed = json.loads(run("events", "morning", *options))["events"]
     assert [event.number for event in found] == [event["number"] for event in listed]
     assert len(found) > 100
+
+
+def test_a_search_keeps_the_nanoseconds_of_a_time_from_pandas(link: str) -> None:
+    morning = contrail.connect(link).recording("morning")
+    event = morning.event("input", 1000)
+    for offset in (-1, 0, 1):
+        moment = pd.Timestamp(event.time + offset, tz="UTC")
+        found = morning.search(side="input", since=moment, until=moment)
+        assert (event.number in [each.number for each in found]) == (offset == 0)
 
 
 def test_a_mistake_is_raised_with_its_code(link: str) -> None:

@@ -108,4 +108,5 @@ def _nanoseconds(moment: datetime | int | None) -> int | None:
     if not isinstance(moment, datetime):
         return moment
     span = moment.replace(tzinfo=moment.tzinfo or UTC) - datetime(1970, 1, 1, tzinfo=UTC)
-    return span // timedelta(microseconds=1) * 1000
+    # The times in a table are pandas's kind of datetime, which is finer.
+    return span // timedelta(microseconds=1) * 1000 + int(getattr(moment, "nanosecond", 0))
