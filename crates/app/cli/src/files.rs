@@ -66,12 +66,8 @@ impl Draft {
 
     pub(crate) fn publish(self) -> anyhow::Result<()> {
         let Some((temporary, path)) = self.names else { return Ok(()) };
-        if path.exists() {
-            // A power cut must not leave an empty file in the old one's place.
-            File::open(&temporary)
-                .and_then(|file| file.sync_all())
-                .with_context(|| writing(&path))?;
-        }
+        // A power cut must not leave the name on a part of the file, which would pass for the whole.
+        File::open(&temporary).and_then(|file| file.sync_all()).with_context(|| writing(&path))?;
         temporary.persist(&path).with_context(|| writing(&path))
     }
 }

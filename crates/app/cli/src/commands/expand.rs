@@ -201,6 +201,7 @@ impl Division<'_> {
             ensure!(is_empty, "it is not empty");
             let mut draft = files::temporary_in(folder)?;
             draft.write_all(&own)?;
+            draft.as_file().sync_all()?;
             match draft.persist_noclobber(&path) {
                 Err(lost) if lost.error.kind() == io::ErrorKind::AlreadyExists => {}
                 other => _ = other?,

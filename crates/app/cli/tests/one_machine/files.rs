@@ -67,6 +67,19 @@ fn a_file_that_is_replaced_keeps_its_links_and_its_permissions() {
     assert_eq!(folder.ok(appended), "first\n");
 }
 
+/// An empty file is an answer too, so one that a power cut could empty must not get its name.
+#[test]
+fn a_new_file_gets_its_name_only_once_it_is_on_the_disk() {
+    let folder = Folder::with_recording();
+    folder.write("broken.c", "#include <errno.h>\nint fsync(int file) { errno = EIO; return -1; }");
+    folder.ok("cc -shared -fPIC broken.c -o broken.so && mkdir out");
+    for command in ["query rec --spec all.json", "guest routing"] {
+        let script = format!("LD_PRELOAD=./broken.so contrail {command} --out out/new");
+        folder.fails(&script, 1, &["cannot write", "new"]);
+        assert_eq!(folder.ok("ls -A out"), "");
+    }
+}
+
 #[test]
 fn incidents_replace_only_files_that_are_as_they_were_saved() {
     let folder = Folder::new();
