@@ -5,6 +5,8 @@ use std::{path::Path, sync::Once};
 use contrail_engine::{EDITION, Launcher};
 
 const ARGUMENT: &str = "--as-executor";
+/// Follows the edition, in place of `CONTRAIL_INTERPRET`: an executor has no environment.
+const INTERPRET: &str = "--interpret";
 
 /// Returns false at once, unless the process was started as an executor.
 pub(crate) fn serve_if_asked() -> bool {
@@ -13,6 +15,9 @@ pub(crate) fn serve_if_asked() -> bool {
     if is_asked {
         let is_same = arguments.next().is_some_and(|edition| edition == EDITION);
         assert!(is_same, "the program has been replaced by another edition, so restart the node");
+        if arguments.next().is_some_and(|argument| argument == INTERPRET) {
+            contrail_engine::turn_native_code_off();
+        }
         let inspectors =
             [contrail_explain::INSPECTORS, contrail_node::INSPECTORS, crate::sandbox::INSPECTORS]
                 .concat();
@@ -28,12 +33,13 @@ pub(crate) fn launcher() -> Launcher {
             eprintln!("warning: guests will run without a sandbox: {reason}");
         }
     });
-    let arguments = [ARGUMENT, EDITION];
+    let interpret = contrail_engine::is_native_code_off().then_some(INTERPRET);
+    let arguments = [ARGUMENT, EDITION].into_iter().chain(interpret);
     // The program that runs a bundle is the dynamic loader, which only the start script can call.
     match std::env::var_os("CONTRAIL_BUNDLE") {
         Some(bundle) => Launcher::Process {
             program: Path::new(&bundle).join("bin/contrail"),
-            arguments: arguments.map(Into::into).into(),
+            arguments: arguments.map(Into::into).collect(),
         },
         None => Launcher::this_program(arguments),
     }

@@ -15,7 +15,10 @@ mod overlap;
 mod run;
 mod x64;
 
-use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError, Weak};
+use std::sync::{
+    Arc, LazyLock, Mutex, OnceLock, PoisonError, Weak,
+    atomic::{AtomicBool, Ordering},
+};
 
 use contrail_machine::{
     Address, Cpu, Event, Instruction, InstructionCount, Memory, Observer, Op, Program, Register,
@@ -41,6 +44,24 @@ pub struct Plain<'a, O>(&'a Native, &'a mut O);
 /// that can never reach memory. Once it has met a misaligned word, it uses code that expects more.
 #[derive(Debug)]
 pub struct Logging<'a>(&'a Native, &'a mut Logger, Misaligned);
+
+/// Whether this process makes no native code. An executor has no environment, and is told.
+// Set `CONTRAIL_INTERPRET` to rule native code out as the cause of a fault, or to check it, as the
+// oracle of `journal/fault-campaigns.md` did. It gains only that. Unset by default, since plain
+// replay of routing took about 4 ns an instruction interpreted, and 1.0 natively (a busy machine;
+// `journal/native-code.md`).
+static IS_OFF: LazyLock<AtomicBool> = LazyLock::new(|| {
+    std::env::var_os("CONTRAIL_INTERPRET").is_some_and(|set| !set.is_empty()).into()
+});
+
+pub fn is_native_code_off() -> bool {
+    IS_OFF.load(Ordering::Relaxed)
+}
+
+/// Call it before any guest has run.
+pub fn turn_native_code_off() {
+    IS_OFF.store(true, Ordering::Relaxed);
+}
 
 /// Each is made when first needed, and is `None` if it cannot be.
 #[derive(Debug)]
@@ -136,16 +157,8 @@ impl Native {
     }
 
     fn listing(&self) -> Option<&Listing> {
-        let make = || {
-            // Set `CONTRAIL_INTERPRET` to rule native code out as the cause of a fault, or to check
-            // it, as the oracle of `journal/fault-campaigns.md` did. It gains only that. Unset by
-            // default, since plain replay of routing took about 4 ns an instruction interpreted,
-            // and 1.0 natively (a busy machine; `journal/native-code.md`). It does not reach
-            // executors, which start with an empty environment.
-            let is_allowed =
-                std::env::var_os("CONTRAIL_INTERPRET").is_none_or(|set| set.is_empty());
-            (is_allowed && x64::runs_here()).then(|| Listing::new(&self.0.program))?
-        };
+        let is_possible = || !is_native_code_off() && x64::runs_here();
+        let make = || is_possible().then(|| Listing::new(&self.0.program))?;
         self.0.listing.get_or_init(make).as_ref()
     }
 

@@ -39,6 +39,7 @@ use bytes::Bytes;
 pub use contrail_disk::DiskCache;
 pub use contrail_executor::Launcher;
 pub use contrail_graph::read::{Route, Stay};
+pub use contrail_jit::{is_native_code_off, turn_native_code_off};
 use contrail_query::{Policy, Query};
 use contrail_recording::{Lineage, Recording, RecordingId};
 pub use contrail_scheduler::{

@@ -114,6 +114,25 @@ fn memory_bounds_the_files_too_where_they_are_kept_in_memory() {
     }
 }
 
+#[test]
+fn executors_make_no_native_code_if_it_is_turned_off() {
+    let folder = generated("mixer", "3e8");
+    // Prints the executors' mappings that can be run and come from no file.
+    let watched = r#"
+        "$PROGRAM" replay rec >/dev/null &
+        while kill -0 $!; do
+            for executor in $(cat /proc/$!/task/*/children); do
+                grep 'r-xp 0* 00:00 0 *$' /proc/$executor/maps
+            done
+        done
+        wait $!"#;
+    assert_eq!(folder.ok(&format!("export CONTRAIL_INTERPRET=1; {watched}")), "");
+    if cfg!(target_arch = "x86_64") {
+        let is_seen = |_| !folder.ok(&format!("unset CONTRAIL_INTERPRET; {watched}")).is_empty();
+        assert!((0..20).any(is_seen), "the watch must be able to see native code");
+    }
+}
+
 /// The oracle does not spill, and this guest's graph would take gigabytes.
 #[test]
 fn the_oracle_gives_up_before_it_passes_its_memory() {
