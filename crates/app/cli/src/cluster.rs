@@ -83,7 +83,7 @@ pub(crate) async fn find_claim(
 
 pub(crate) fn mention_length(id: RecordingId, instructions: u64) {
     let instructions = words::counted(instructions, "instruction");
-    eprintln!(
+    say!(
         "The run is still being recorded, or was cut short. This is about its first {instructions}: {id}"
     );
 }
@@ -91,6 +91,6 @@ pub(crate) fn mention_length(id: RecordingId, instructions: u64) {
 /// Tells the user if the recording could not have the name that was asked for.
 pub(crate) fn mention_other_name(wanted: &str, given: &str) {
     if given != wanted && !wanted.is_empty() {
-        eprintln!("The name {wanted} is taken, so the recording is saved as {given}.");
+        say!("The name {wanted} is taken, so the recording is saved as {given}.");
     }
 }

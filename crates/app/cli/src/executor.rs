@@ -30,7 +30,7 @@ pub(crate) fn launcher() -> Launcher {
     static WARNING: Once = Once::new();
     WARNING.call_once(|| {
         if let Err(reason) = contrail_executor::sandbox_status() {
-            eprintln!("warning: guests will run without a sandbox: {reason}");
+            say!("warning: guests will run without a sandbox: {reason}");
         }
     });
     let interpret = contrail_engine::is_native_code_off().then_some(INTERPRET);

@@ -1,11 +1,6 @@
 //! How an error becomes a message and an exit status.
 
-use std::{
-    error::Error,
-    fmt,
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::{error::Error, fmt, process::ExitCode};
 
 use contrail_api::ErrorCode;
 
@@ -46,8 +41,7 @@ pub(crate) fn bad_input(error: impl Into<anyhow::Error>) -> anyhow::Error {
 pub(crate) fn report(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     if !error.is::<ClosedPipe>() {
-        // If standard error cannot be written either, the status is all that is left to say.
-        let _ = writeln!(io::stderr(), "error: {}", output::escaped(&message(&error)));
+        say!("error: {}", output::escaped(&message(&error)));
     }
     ExitCode::from(error.chain().find_map(status).unwrap_or(Status::Failure) as u8)
 }

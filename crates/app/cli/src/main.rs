@@ -3,6 +3,11 @@
 //! Results go to standard output through [`output`]; progress and messages go to standard error.
 //! A command never exits by itself: it returns an error, and [`exit`] picks the status.
 
+#![deny(clippy::print_stderr, clippy::print_stdout, reason = "use `say!` or `output`")]
+
+#[macro_use(say)]
+extern crate contrail_launcher;
+
 mod advice;
 mod cluster;
 mod commands;

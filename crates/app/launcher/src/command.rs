@@ -130,12 +130,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Action::AcceptLoss { name } => accept_loss(Site::open(folder)?.find(&name)?),
         Action::Backup => {
             let keys = backup::back_up(&etcd_client(folder)?, BufWriter::new(std::io::stdout()))?;
-            eprintln!("{keys} keys are backed up");
+            say!("{keys} keys are backed up");
             Ok(())
         }
         Action::Restore => {
             let keys = backup::restore(&etcd_client(folder)?, std::io::stdin().lock())?;
-            eprintln!("{keys} keys are restored");
+            say!("{keys} keys are restored");
             Ok(())
         }
         Action::CheckCopies => {
@@ -164,7 +164,7 @@ pub fn is_bad_input(error: &anyhow::Error) -> bool {
 fn up(folder: &Path, shape: &Shape) -> Result<()> {
     let started = Instant::now();
     let _claim = if folder.join(FILE_NAME).exists() {
-        eprintln!("{} holds a cluster already: starting it as it is", folder.display());
+        say!("{} holds a cluster already: starting it as it is", folder.display());
         None
     } else {
         Some(local::create(folder, shape)?)
@@ -184,8 +184,8 @@ fn up(folder: &Path, shape: &Shape) -> Result<()> {
         down(folder)?;
     }
     outcome?;
-    eprintln!("{} processes are ready after {:.1?}", site.processes.len(), started.elapsed());
-    eprintln!("export CONTRAIL_CLUSTER={}", folder.canonicalize()?.join(CLIENT_FILE).display());
+    say!("{} processes are ready after {:.1?}", site.processes.len(), started.elapsed());
+    say!("export CONTRAIL_CLUSTER={}", folder.canonicalize()?.join(CLIENT_FILE).display());
     Ok(())
 }
 
@@ -202,7 +202,7 @@ fn start(process: &Process) -> Result<()> {
         return site::wait_until_ready(slice::from_ref(process), Duration::ZERO);
     }
     let detail = process.status().detail;
-    eprintln!("{} has started, and is not ready yet: {detail}", process.name);
+    say!("{} has started, and is not ready yet: {detail}", process.name);
     Ok(())
 }
 
@@ -252,20 +252,20 @@ fn init(file: &Path, folder: &Path) -> Result<()> {
     let cluster = ClusterFile::load(file)?;
     cluster_folder::generate(&cluster, folder)?;
     let configs = folder.join(HOSTS_FOLDER);
-    eprintln!(
+    say!(
         "Copy each of the {} host configs in {} to its host.",
         cluster.hosts.len(),
         configs.display()
     );
-    eprintln!("There, run: contrail cluster run --dir HOST_CONFIG");
+    say!("There, run: contrail cluster run --dir HOST_CONFIG");
     for pool in cluster.hosts.iter().filter(|host| host.is_pool()) {
         let address = if pool.network.is_some() { " --address IP" } else { "" };
-        eprintln!(
+        say!(
             "In the pool {}, run: contrail node --settings HOST_CONFIG/node.toml --name NAME{address}",
             pool.name
         );
     }
-    eprintln!("The first administrator uses {}.", folder.join(CLIENT_FILE).display());
+    say!("The first administrator uses {}.", folder.join(CLIENT_FILE).display());
     Ok(())
 }
 
@@ -289,11 +289,9 @@ fn rotate_certificates(folder: &Path) -> Result<()> {
         2 => ("the certificates are the new authority's", "Then run this again."),
         _ => ("the old authority is trusted no more", "Then the old certificates open nothing."),
     };
-    eprintln!("Step {step} of 3: {effect}.");
-    eprintln!("Copy each config in {} to its host.", folder.join(HOSTS_FOLDER).display());
-    eprintln!(
-        "Restart one host at a time, waiting for `contrail cluster status --wait`. {afterwards}"
-    );
+    say!("Step {step} of 3: {effect}.");
+    say!("Copy each config in {} to its host.", folder.join(HOSTS_FOLDER).display());
+    say!("Restart one host at a time, waiting for `contrail cluster status --wait`. {afterwards}");
     Ok(())
 }
 

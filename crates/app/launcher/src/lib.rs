@@ -6,6 +6,18 @@
 //! members and Ceph monitors run the rejoin guard. A cluster on one machine is no different: it
 //! has a cluster file whose hosts are loopback addresses or network namespaces.
 
+#![deny(clippy::print_stderr, reason = "use `say!`")]
+
+/// Writes a line to standard error. Unlike `eprintln!` it does not panic if that is a closed pipe
+/// or a file on a full disk: no work may end for want of a reader of its messages.
+#[macro_export]
+macro_rules! say {
+    ($($format:tt)*) => {{
+        use ::std::io::Write as _;
+        _ = ::std::writeln!(::std::io::stderr(), $($format)*);
+    }};
+}
+
 mod ceph;
 mod cluster_file;
 mod cluster_folder;
@@ -22,6 +34,7 @@ pub mod pool;
 mod process;
 mod site;
 mod supervisor;
+#[expect(clippy::print_stderr, reason = "a test's runner captures only that")]
 pub mod testing;
 mod tls;
 

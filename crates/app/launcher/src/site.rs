@@ -91,11 +91,11 @@ fn restart_until_stopped(process: &Process) {
     let mut pause = POLL;
     while !holds_within(pause, || process.has(Order::Stop)) {
         let started = Instant::now();
-        eprintln!("starting {}; its log is {}", process.name, process.log().display());
+        say!("starting {}; its log is {}", process.name, process.log().display());
         let ended = supervisor_command(process)
             .and_then(|mut command| Ok(supervisor::die_with_this_thread(&mut command).status()?));
         let reason = ended.map_or_else(|error| format!("{error:#}"), |_| process.status().detail);
-        eprintln!("{} is down: {reason}", process.name);
+        say!("{} is down: {reason}", process.name);
         let ran_well = started.elapsed() > RESTART_PAUSE_MAX;
         pause = if ran_well { POLL } else { (pause * 2).min(RESTART_PAUSE_MAX) };
     }

@@ -103,7 +103,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         arguments;
     let client = cluster.client()?;
     let summary = await_answer(&client, &query).await?;
-    eprintln!("The answer has {}.", remote::describe_answer(&summary));
+    say!("The answer has {}.", remote::describe_answer(&summary));
     let began = Instant::now();
     let mut parts = divide(&client, &query, jobs, ranges, shards).await?;
     if let Some(folder) = &out {

@@ -48,7 +48,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // The facts are worth having even if the last epoch cannot be replayed.
     let sandbox = Sandbox { recording: &recording, resources: &Resources::default() };
     let crash = sandbox.crash().await.unwrap_or_else(|error| {
-        eprintln!("warning: cannot replay the run up to its fault: {error}");
+        say!("warning: cannot replay the run up to its fault: {error}");
         None
     });
     let graphs = match arguments.target.on_cluster().await? {

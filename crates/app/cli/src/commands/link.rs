@@ -48,7 +48,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // `docs/spec/cli.md` fixes the default, and linking a second policy would double the wait.
     let policy = policy.unwrap_or_else(|| {
         let rec = target.as_typed();
-        eprintln!(
+        say!(
             "linking under `data`, for query files. `sources`, `sinks`, `explain` and the page ask \
              under `table`: for those, run `contrail link {rec} --policy table`"
         );
@@ -118,7 +118,7 @@ async fn link_on_cluster(
     loop {
         let graph = client.link(id, policy).await?;
         let Some(link) = &graph.link else { return Ok(graph) };
-        eprintln!("The link is saved. `contrail cancel {link}` stops it.");
+        say!("The link is saved. `contrail cancel {link}` stops it.");
         let outcome = remote::follow(client.results(link, None), "linking", &mut |_| Ok(())).await;
         outcome.with_context(|| format!("link {link}"))?;
     }

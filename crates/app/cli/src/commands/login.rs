@@ -23,7 +23,7 @@ pub(crate) async fn login(Arguments { cluster }: Arguments) -> anyhow::Result<()
     current_session(&client).await?;
     let device = client.authorize_device().await?;
     let address = device.verification_uri_complete.unwrap_or(device.verification_uri);
-    eprintln!("Open {address} and confirm the code {}", device.user_code);
+    say!("Open {address} and confirm the code {}", device.user_code);
     let mut interval = device.interval.map_or(POLL_STEP, |it| Duration::from_secs(it.into()));
     let grant = SignOnGrant::DeviceCode(device.device_code);
     // The provider ends this with a refusal once the code has expired.
@@ -35,7 +35,7 @@ pub(crate) async fn login(Arguments { cluster }: Arguments) -> anyhow::Result<()
         }
     };
     cluster.save_token(Secret::new(issued.secret))?;
-    eprintln!("Signed on as {}, until {}.", issued.token.user, words::expiry(&issued.token));
+    say!("Signed on as {}, until {}.", issued.token.user, words::expiry(&issued.token));
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Write},
+    io::{self, Read},
     net::TcpListener,
     ops::ControlFlow,
     path::{Path, PathBuf},
@@ -116,7 +116,7 @@ fn bridge(address: Option<&str>, stdio: bool) -> anyhow::Result<Bridge> {
     let stop = super::node::stop_signal().context("cannot watch for signals")?;
     let bridge = Bridge::new(Endpoints { listener, stdio }, stop)?;
     if let Some(address) = bridge.address() {
-        eprintln!(
+        say!(
             "Listening on {address}. Connections become channels {FIRST_CHANNEL} and up. \
              Ctrl-C ends the run."
         );
@@ -230,7 +230,6 @@ fn announcer(bar: ProgressBar, on_saved: impl Fn() + Send + Sync + 'static) -> L
             Notice::KeptWithDamage(error) => format!("Still recording, but {error}"),
             Notice::Retrying(error) => format!("Still recording, and trying again, but {error}"),
         };
-        // A reader of the messages that has gone must not end the recording.
-        _ = bar.suspend(|| writeln!(io::stderr(), "{line}"));
+        bar.suspend(|| say!("{line}"));
     })
 }

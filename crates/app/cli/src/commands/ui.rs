@@ -33,7 +33,7 @@ pub(crate) async fn run(
     let machine = Machine { recording, name, config, graph_store, answer_bytes_max };
     let server = LocalServer::listen(machine, port.unwrap_or(0)).await?;
     let stop = super::node::stop_signal().context("cannot watch for signals")?;
-    eprintln!("Open this link, which holds the page's token. Ctrl-C stops the server.");
+    say!("Open this link, which holds the page's token. Ctrl-C stops the server.");
     output::line(server.link())?;
     server.serve(stop).await;
     Ok(())

@@ -130,7 +130,7 @@ fn start_of(request: Request, last: u64) -> anyhow::Result<u64> {
         bail!("{problem}, and {distance} instructions are too many to cover; {remedy}");
     }
     if queries > 1 {
-        eprintln!("This takes {queries} queries, since {problem}; {remedy}.");
+        say!("This takes {queries} queries, since {problem}; {remedy}.");
     }
     Ok(first)
 }

@@ -315,6 +315,35 @@ async fn a_recorder_takes_up_a_new_list_of_nodes() {
     recorder.is_saved(&site, "day").await;
 }
 
+/// The second recorder has a message for its first length: that its name is taken.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recorder_whose_messages_cannot_be_written_saves_its_whole_run() {
+    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    std::fs::write(folder.path().join("echo.elf"), echo_elf(ECHO_MESSAGE_BYTES as u32)).unwrap();
+    for messages in [20, 30] {
+        let mut traffic = TrafficWriter::new(Vec::new()).unwrap();
+        for _ in 0..messages {
+            let bytes = vec![messages; ECHO_MESSAGE_BYTES as usize];
+            traffic.write(&Message { time: Time(1), channel: Channel(1), bytes }).unwrap();
+        }
+        std::fs::write(folder.path().join("traffic"), traffic.finish().unwrap()).unwrap();
+        let record = "record echo.elf --traffic traffic --continuous --checkpoint-every 50";
+        let recorder = Command::new(PROGRAM)
+            .args(format!("{record} --upload day").split(' '))
+            .env("CONTRAIL_CLUSTER", site.cluster.client_file())
+            .current_dir(folder.path())
+            .stdout(Stdio::piped())
+            .stderr(std::fs::File::create("/dev/full").unwrap())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let ended = within_limit("the recorder", recorder.wait_with_output()).await.unwrap();
+        assert!(ended.status.success(), "{}", ended.status);
+        let id = String::from_utf8(ended.stdout).unwrap();
+        assert_eq!(info(&site, id.trim()).await["outputs"], messages);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_pipe_gives_the_id_of_a_file_and_each_of_its_lengths_stays_exact() {
     const MESSAGES: u64 = 4;

@@ -186,7 +186,7 @@ pub(crate) fn accept_loss(process: &Process) -> Result<()> {
     let session = connect_as_operator(&Site { processes: vec![process.clone()] })?;
     let given_up = admission::give_up_the_missing(&session)?;
     ensure!(!given_up.is_empty(), refusal());
-    eprintln!("The store goes on without {}.", given_up.join(", "));
+    say!("The store goes on without {}.", given_up.join(", "));
     Ok(())
 }
 
