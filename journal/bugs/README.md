@@ -6,4 +6,6 @@ Unless a file says otherwise, its bug was in `0bf8981`. [The README](../../READM
 The letter gives the kind: **L** loses data, **W** is a wrong answer or a wrong error, **Q** hangs, starves or fails accepted work,
 **S** passes a limit or a rule of access, and **O** is overload.
 
+A review of `0bf8981` found L1 to L22, W1 to W14, Q1 to Q23, S1 to S17 and O1 to O4. From number 400 on, each file says who found its bug. Those in between say only how it showed.
+
 [What the fixes cost](costs.md) has timings against `0bf8981`, below overload and in it.
