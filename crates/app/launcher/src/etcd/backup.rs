@@ -70,6 +70,7 @@ pub(crate) fn restore(client: &Client, input: impl Read) -> Result<usize> {
     let Backup { format, id, checksum: stated, writes } =
         serde_json::from_reader(input).with_context(not_whole)?;
     ensure!(format == FORMAT && stated == checksum(&writes), not_whole());
+    let writes = split_large(writes);
     let progress_key = format!("/contrail/launcher/restored/{id}");
     loop {
         let progress = client.on_any(|member| member.get(&progress_key))?;
@@ -103,15 +104,32 @@ fn check_none_is_present(client: &Client, writes: &[Vec<Pair>]) -> Result<()> {
     Ok(())
 }
 
+/// Splits into single keys each write that no batch can hold. Those of queries and tokens are far smaller.
+fn split_large(writes: Vec<Vec<Pair>>) -> Vec<Vec<Pair>> {
+    let split = |write: Vec<Pair>| match is_within_limits(write.len(), bytes_in(&write)) {
+        true => vec![write],
+        false => write.into_iter().map(|pair| vec![pair]).collect(),
+    };
+    writes.into_iter().flat_map(split).collect()
+}
+
 fn first_batch(writes: &[Vec<Pair>]) -> &[Vec<Pair>] {
     let (mut keys, mut bytes) = (0, 0);
     let fits = |write: &&Vec<Pair>| {
         keys += write.len();
-        bytes += write.iter().map(|pair| pair.key.len() + pair.value.len()).sum::<usize>();
-        keys <= BATCH_KEYS_MAX && bytes <= BATCH_BYTES_MAX
+        bytes += bytes_in(write);
+        is_within_limits(keys, bytes)
     };
     let count = writes.iter().take_while(fits).count();
     &writes[..count.max(1).min(writes.len())]
+}
+
+fn is_within_limits(keys: usize, bytes: usize) -> bool {
+    keys <= BATCH_KEYS_MAX && bytes <= BATCH_BYTES_MAX
+}
+
+fn bytes_in(write: &[Pair]) -> usize {
+    write.iter().map(|pair| pair.key.len() + pair.value.len()).sum()
 }
 
 fn checksum(writes: &[Vec<Pair>]) -> u32 {
@@ -122,6 +140,8 @@ fn checksum(writes: &[Vec<Pair>]) -> u32 {
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+
+    use base64::prelude::{BASE64_STANDARD, Engine};
 
     use super::*;
     use crate::testing::TestCluster;
@@ -136,6 +156,27 @@ mod tests {
         back_up(old.etcd_client().unwrap(), &mut file).unwrap();
         restore(new.etcd_client().unwrap(), &file[..]).unwrap();
         assert_eq!(keys.map(|key| new.etcd_get(key).unwrap().unwrap()), ["new", "new", "old"]);
+    }
+
+    #[test]
+    fn a_write_that_passes_the_limits_of_one_transaction_is_restored() {
+        let new = TestCluster::etcd(0).unwrap();
+        let client = new.etcd_client().unwrap();
+        let write = |prefix: &str, keys: usize, bytes: usize| {
+            Vec::from_iter((0..keys).map(|n| Pair {
+                key: BASE64_STANDARD.encode(format!("/contrail/{prefix}/{n:03}")),
+                value: BASE64_STANDARD.encode("x".repeat(bytes)),
+                revision: 0,
+                is_leased: false,
+            }))
+        };
+        let writes =
+            vec![write("strays", 128, 0), write("answers", 3, 800_000), write("tokens", 1, 1)];
+        let backup = Backup { format: FORMAT, id: "1".into(), checksum: checksum(&writes), writes };
+        assert_eq!(restore(client, &serde_json::to_vec(&backup).unwrap()[..]).unwrap(), 132);
+        let count = |prefix| client.on_any(|member| member.list(prefix)).unwrap().len();
+        let prefixes = ["/contrail/strays/", "/contrail/answers/", "/contrail/tokens/"];
+        assert_eq!(prefixes.map(count), [128, 3, 1]);
     }
 
     #[test]
