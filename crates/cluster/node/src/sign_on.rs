@@ -4,14 +4,14 @@
 //! checks the ID token, and says who the user is. No state is kept between the steps, so each may go
 //! to another node. The user then gets one of our own tokens, and requests never wait for the provider.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use contrail_api::{ApiError, DeviceAuthorization, ErrorCode, SignOnGrant, SignOnProvider};
 use contrail_settings::SignOnSettings;
 use jsonwebtoken::jwk::JwkSet;
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
-use reqwest::{Certificate, RequestBuilder, Url};
+use reqwest::{Certificate, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -22,8 +22,12 @@ use crate::stored::unavailable;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Strangers cause these calls, and must not be able to flood the provider through a node.
 const CALLS_AT_ONCE: usize = 8;
+/// How long a read is repeated once the code is spent. With one more call, a client still waits.
+const INSIST_FOR: Duration = Duration::from_secs(4);
+const REPEAT_AFTER: Duration = Duration::from_millis(500);
 const METADATA_KEPT_FOR: Duration = Duration::from_secs(300);
 const GROUPS_MAX: usize = 256;
+const SLOW_DOWN: &str = "slow_down";
 const EMAIL: &str = "email";
 const EMAIL_VERIFIED: &str = "email_verified";
 
@@ -129,14 +133,14 @@ impl Provider {
         let tokens: ProviderTokens =
             match self.call(self.post(&metadata.token_endpoint, form)).await? {
                 Reply::Refusal { error, .. }
-                    if ["authorization_pending", "slow_down"].contains(&&*error) =>
+                    if ["authorization_pending", SLOW_DOWN].contains(&&*error) =>
                 {
-                    return Ok(Redemption::Pending { slow_down: error == "slow_down" });
+                    return Ok(Redemption::Pending { slow_down: error == SLOW_DOWN });
                 }
                 reply => reply.into_result()?,
             };
         // The keys are read each time, so the provider may change them whenever it likes.
-        let keys = self.call(self.http.get(&metadata.jwks_uri)).await?.into_result()?;
+        let keys = self.insist(|| self.http.get(&metadata.jwks_uri)).await?;
         let mut claims = verify(&self.settings, &tokens.id_token, &keys)
             .map_err(|error| refused(format!("its ID token is not valid: {error}")))?;
         let verified = (self.settings.user_claim == EMAIL).then_some(EMAIL_VERIFIED);
@@ -144,8 +148,8 @@ impl Provider {
         if let Some(endpoint) = metadata.userinfo_endpoint
             && wanted.into_iter().chain(verified).any(|claim| claims[claim].is_null())
         {
-            let request = self.http.get(endpoint).bearer_auth(tokens.access_token);
-            add_user_info(&mut claims, self.call(request).await?.into_result()?)?;
+            let request = || self.http.get(&endpoint).bearer_auth(&tokens.access_token);
+            add_user_info(&mut claims, self.insist(request).await?)?;
         }
         identify(&self.settings, &claims).map(Redemption::Confirmed)
     }
@@ -170,15 +174,38 @@ impl Provider {
         self.http.post(endpoint).form(&form)
     }
 
+    /// For a read after the code is spent, when the user's own repeat would be refused.
+    async fn insist<T: DeserializeOwned>(
+        &self,
+        request: impl Fn() -> RequestBuilder,
+    ) -> Result<T, ApiError> {
+        let began = Instant::now();
+        loop {
+            match self.call(request()).await {
+                Err(_) if began.elapsed() < INSIST_FOR => {}
+                reply => return reply?.into_result(),
+            }
+            tokio::time::sleep(REPEAT_AFTER).await;
+        }
+    }
+
     async fn call<T: DeserializeOwned>(
         &self,
         request: RequestBuilder,
     ) -> Result<Reply<T>, ApiError> {
         let _turn = self.calls.acquire().await;
-        let reply =
-            async { request.header("accept", "application/json").send().await?.json().await };
-        reply.await.map_err(|error| {
-            tracing::warn!(error = format!("{:#}", anyhow::Error::new(error)), "sign-on failed");
+        let reply = async {
+            let response = request.header("accept", "application/json").send().await?;
+            let status = response.status();
+            let reply = response.json().await?;
+            // Some providers ask a device to poll less often with a 429.
+            let is_pacing = matches!(&reply, Reply::Refusal { error, .. } if error == SLOW_DOWN);
+            let is_overloaded = status == StatusCode::TOO_MANY_REQUESTS && !is_pacing;
+            ensure!(!status.is_server_error() && !is_overloaded, "its status is {status}");
+            Ok(reply)
+        };
+        reply.await.map_err(|error: anyhow::Error| {
+            tracing::warn!(error = format!("{error:#}"), "sign-on failed");
             unavailable("the sign-on provider does not answer as it should")
         })
     }
@@ -267,6 +294,9 @@ fn refused(reason: impl std::fmt::Display) -> ApiError {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::{Arc, Mutex};
+
+    use axum::Json;
     use jsonwebtoken::jwk::Jwk;
     use jsonwebtoken::{Algorithm, EncodingKey, Header};
     use serde_json::json;
@@ -299,6 +329,49 @@ mod tests {
         assert!(!is_valid(&own, "iss", json!("https://other.example")));
         assert!(!is_valid(&own, "aud", json!("another-client")));
         assert!(!is_valid(&own, "exp", json!(1)));
+    }
+
+    /// Redeems a code at a provider whose first reply on `path` has this status and error.
+    async fn redeem_after(path: &str, status: u16, error: &str) -> Result<Redemption, ApiError> {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (issuer, key) = (format!("http://{}", listener.local_addr().unwrap()), generate_key());
+        let claims = json!({"iss": issuer, "aud": "contrail", "sub": "1", "exp": 1_u64 << 40});
+        // One body has the fields of every endpoint.
+        let body = json!({
+            "issuer": issuer, "authorization_endpoint": issuer,
+            "token_endpoint": format!("{issuer}/token"), "jwks_uri": format!("{issuer}/keys"),
+            "userinfo_endpoint": format!("{issuer}/user"),
+            "id_token": jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &key).unwrap(),
+            "access_token": "", "keys": [Jwk::from_encoding_key(&key, Algorithm::ES256).unwrap()],
+            "sub": "1", "email": "a@b", "email_verified": true, "groups": "staff",
+        });
+        let failure = (StatusCode::from_u16(status).unwrap(), Json(json!({"error": error})));
+        let (path, failure) = (path.to_owned(), Arc::new(Mutex::new(Some(failure))));
+        let reply = move |uri: axum::http::Uri| async move {
+            let failure = failure.lock().unwrap().take_if(|_| uri.path() == path);
+            failure.unwrap_or((StatusCode::OK, Json(body)))
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(reply)).into_future());
+        let provider = Provider::new(SignOnSettings { issuer, ..settings() }).unwrap();
+        provider.redeem(&SignOnGrant::DeviceCode("code".into())).await
+    }
+
+    #[tokio::test]
+    async fn a_fault_of_the_provider_is_no_refusal() {
+        let code =
+            async |status, error| Some(redeem_after("/token", status, error).await.err()?.code);
+        assert_eq!(code(503, "temporarily_unavailable").await, Some(ErrorCode::Unavailable));
+        assert_eq!(code(429, "too_many_requests").await, Some(ErrorCode::Unavailable));
+        assert_eq!(code(429, "slow_down").await, None);
+        assert_eq!(code(400, "invalid_grant").await, Some(ErrorCode::Unauthenticated));
+    }
+
+    #[tokio::test]
+    async fn a_brief_one_after_the_code_is_spent_fails_no_sign_on() {
+        for path in ["/keys", "/user"] {
+            let redemption = redeem_after(path, 503, "temporarily_unavailable").await;
+            assert!(matches!(redemption.unwrap(), Redemption::Confirmed(_)), "{path}");
+        }
     }
 
     #[test]

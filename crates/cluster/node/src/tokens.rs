@@ -33,7 +33,8 @@ const TRUST_FOR: Duration = Duration::from_secs(2);
 const UNKNOWN_TOKEN_PAUSE: Duration = Duration::from_millis(50);
 const FIRST_ADMINISTRATOR: &str = "administrator";
 const DEFAULT_VALID_SECONDS: u32 = 90 * 86_400;
-/// Signing on once more ends a user's oldest session, which bounds the table.
+/// Signing on once more ends a user's oldest session, which bounds the table. Those that are
+/// revoked or signed out are counted apart, up to as many again.
 const SESSIONS_PER_USER_MAX: usize = 16;
 /// Beyond this many, the tokens that expired first are forgotten. Going by a count, and not by an age,
 /// keeps a clock that has jumped ahead from deleting valid ones in any but a very large table.
@@ -123,10 +124,13 @@ impl Tokens {
         let mut sessions = self.list().await?;
         sessions.retain(|token| token.signed_on && token.user == user);
         sessions.sort_by_key(|token| token.expires_unix_seconds);
-        sessions.truncate(sessions.len().saturating_sub(SESSIONS_PER_USER_MAX - 1));
-        // etcd bounds a transaction's size. Only simultaneous sign-ons leave more than one to end.
-        sessions.truncate(SESSIONS_PER_USER_MAX);
-        let ends = sessions.into_iter().map(|old| old.id).collect();
+        let (revoked, others) = sessions.into_iter().partition(|token| token.revoked);
+        let surplus = |sessions: Vec<Token>| {
+            let count = sessions.len().saturating_sub(SESSIONS_PER_USER_MAX - 1);
+            // etcd bounds a transaction's size.
+            sessions.into_iter().take(count.min(SESSIONS_PER_USER_MAX)).map(|old| old.id)
+        };
+        let ends = surplus(revoked).chain(surplus(others)).collect();
         let token = Token { user, administrator, groups, signed_on: true, ..Token::default() };
         self.create(token, session_seconds, ends).await
     }
@@ -393,6 +397,33 @@ mod tests {
         }
         let gaps = Vec::from_iter(reads.windows(2).map(|pair| pair[1] - pair[0]));
         assert!(gaps.iter().all(|gap| *gap >= UNKNOWN_TOKEN_PAUSE), "{gaps:?}");
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn sessions_that_have_ended_push_out_no_live_one_and_do_not_pile_up() {
+        let (_cluster, tokens) = &start().await;
+        let sign_on = async |session_seconds| {
+            let identity = Identity {
+                user: "ann@example.com".into(),
+                subject: Subject { issuer: "issuer".into(), sub: "1".into() },
+                groups: Vec::new(),
+                administrator: false,
+                session_seconds,
+            };
+            tokens.begin_session(identity).await.unwrap()
+        };
+        let oldest = sign_on(3600).await;
+        for _ in 0..2 * SESSIONS_PER_USER_MAX {
+            tokens.sign_out(&sign_on(7200).await.token.id).await.unwrap();
+        }
+        let is_listed = async || tokens.list().await.unwrap().contains(&oldest.token);
+        assert!(is_listed().await);
+        assert_eq!(tokens.list().await.unwrap().len(), SESSIONS_PER_USER_MAX + 2);
+        for _ in 0..SESSIONS_PER_USER_MAX {
+            assert!(is_listed().await);
+            sign_on(7200).await;
+        }
+        assert!(!is_listed().await);
     }
 
     #[tokio::test(flavor = "multi_thread")]
