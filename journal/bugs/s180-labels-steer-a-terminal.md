@@ -8,4 +8,4 @@
 
 **Tests.** `no_text_of_a_user_steers_the_terminal_of_another` and `no_event_steers_the_terminal_even_as_json`.
 
-**Cost.** Such a name must be taken from `--json`, and not copied from a list. CSV is data, and is not escaped.
+**Cost.** Such a name must be taken from `--json`, and not copied from a list. CSV is data, and is escaped only on a terminal ([S404](s404-a-table-steers-the-terminal.md)).

@@ -21,6 +21,12 @@ pub(crate) struct Stream;
 #[derive(Debug)]
 pub(crate) struct Text(BufWriter<Stream>);
 
+impl Text {
+    pub(crate) fn new() -> Text {
+        Text(BufWriter::with_capacity(BLOCK_BYTES, Stream))
+    }
+}
+
 impl Write for Text {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let text = str::from_utf8(bytes).map_err(io::Error::other)?;
@@ -99,6 +105,6 @@ pub(crate) fn json(value: &impl serde::Serialize) -> anyhow::Result<()> {
 
 /// For much text that comes in small pieces.
 pub(crate) fn buffered(write: impl FnOnce(&mut Text) -> anyhow::Result<()>) -> anyhow::Result<()> {
-    let mut out = Text(BufWriter::with_capacity(BLOCK_BYTES, Stream));
+    let mut out = Text::new();
     write(&mut out).and_then(|()| Ok(out.flush()?)).map_err(reveal_closed_pipe)
 }

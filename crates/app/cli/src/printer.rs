@@ -86,6 +86,10 @@ impl Form {
             return Err(bad_input(anyhow!("Parquet is not text: name a file with --out")));
         }
         let (destination, unfinished): (Destination, _) = match &self.out {
+            // Only a table has the events' texts, which are exact anywhere but on a terminal.
+            None if format == Format::Csv && io::stdout().is_terminal() => {
+                (Box::new(output::Text::new()), None)
+            }
             None => (Box::new(output::Stream), None),
             Some(path) if path.exists() && !path.is_file() => {
                 let refusal = anyhow!("it is not an ordinary file").context(writing(path));
