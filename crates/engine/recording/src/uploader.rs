@@ -172,7 +172,17 @@ impl Drop for Uploader {
 }
 
 impl Writer {
-    pub(crate) async fn put(&self, name: String, bytes: Bytes) -> Result<(), Error> {
+    async fn put(&self, name: String, bytes: Bytes) -> Result<(), Error> {
+        self.put_unless(name, bytes, || false).await.map(drop)
+    }
+
+    /// Gives false if, after a failure, the write `is_replaced`. It may have been stored even so.
+    pub(crate) async fn put_unless(
+        &self,
+        name: String,
+        bytes: Bytes,
+        is_replaced: impl Fn() -> bool,
+    ) -> Result<bool, Error> {
         let _request = self.requests.acquire().await;
         let mut began = Instant::now();
         loop {
@@ -180,7 +190,7 @@ impl Writer {
                 return Err(failure.clone());
             }
             let written = self.storage.store.put(&name.as_str().into(), bytes.clone().into()).await;
-            let Err(cause) = written else { return Ok(()) };
+            let Err(cause) = written else { return Ok(true) };
             if let object_store::Error::Generic { source, .. } = &cause
                 && let Some(damage @ Error::KeptWithDamage(_)) = source.downcast_ref()
             {
@@ -198,6 +208,9 @@ impl Writer {
                 self.tell(Notice::Retrying(&error));
             }
             tokio::time::sleep(RETRY_PAUSE).await;
+            if is_replaced() {
+                return Ok(false);
+            }
         }
     }
 
@@ -229,7 +242,7 @@ impl Ticket {
         self.0.peek().cloned().unwrap_or_else(|| block_on(self.0.clone()))
     }
 
-    fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         // The guest may run inside a task, whose budget would never be renewed.
         tokio::task::unconstrained(self.0.clone()).now_or_never().is_some()
     }

@@ -50,7 +50,8 @@ pub(crate) enum HashWork {
 }
 
 /// A thread that stores manifests, one at a time. A draft that it has not begun is replaced by the
-/// next, which holds all of it. Dropping this waits for the last draft.
+/// next, which holds all of it. So is one that the store fails to take, since it may take the next:
+/// a cluster limits the lengths of a run, but not its end. Dropping this waits for the last draft.
 pub(super) struct Committer {
     writer: Arc<Writer>,
     mailbox: Arc<(Mutex<Mailbox>, Condvar)>,
@@ -91,9 +92,10 @@ impl Committer {
         let mailbox = Arc::<(Mutex<Mailbox>, Condvar)>::default();
         let (inbox, own_writer) = (mailbox.clone(), writer.clone());
         let work = move || {
-            let mut newest = None;
+            let (mut newest, mut is_first) = (None, true);
             while let Some(draft) = next_draft(&inbox) {
-                let stored = draft.store(&writer, newest.is_none());
+                let stored = draft.store(&writer, std::mem::take(&mut is_first), &inbox);
+                let Some(stored) = stored.transpose() else { continue };
                 match &stored {
                     Ok(manifest) => writer.tell(Notice::Saved(manifest)),
                     Err(error @ Error::KeptWithDamage(_)) => {
@@ -146,8 +148,21 @@ fn next_draft((mailbox, changed): &(Mutex<Mailbox>, Condvar)) -> Option<Draft> {
 }
 
 impl Draft {
-    /// Writes the manifest once every chunk that it names is stored.
-    fn store(mut self, writer: &Arc<Writer>, is_first: bool) -> Result<Manifest, Error> {
+    fn waits_for_no_chunk(&self) -> bool {
+        let logs = [&self.inputs, &self.outputs].into_iter();
+        let of_logs =
+            logs.flat_map(|log| log.index.iter().map(|(ticket, _)| ticket).chain(&log.bytes));
+        self.program.iter().chain(&self.states).chain(of_logs).all(Ticket::is_settled)
+    }
+
+    /// Writes the manifest once every chunk that it names is stored. Gives none if that failed and
+    /// a later draft is ready. One that still waits for a chunk may never be, and replaces nothing.
+    fn store(
+        mut self,
+        writer: &Arc<Writer>,
+        is_first: bool,
+        inbox: &Arc<(Mutex<Mailbox>, Condvar)>,
+    ) -> Result<Option<Manifest>, Error> {
         // A checkpoint at the very end has nothing after it to replay.
         self.checkpoints.retain(|checkpoint| checkpoint.instructions < self.instructions);
         let contents = Contents {
@@ -167,9 +182,13 @@ impl Draft {
         if is_first {
             refuse_to_overwrite(&writer.storage)?;
         }
-        let own = writer.clone();
-        writer.storage.spawn(async move { own.put(MANIFEST_NAME.into(), stored).await }).wait()?;
-        Ok(manifest)
+        let (own, inbox) = (writer.clone(), inbox.clone());
+        let is_replaced = move || {
+            let mailbox = inbox.0.lock().expect("no holder panics");
+            mailbox.draft.as_ref().is_some_and(Draft::waits_for_no_chunk)
+        };
+        let put = async move { own.put_unless(MANIFEST_NAME.into(), stored, is_replaced).await };
+        Ok(writer.storage.spawn(put).wait()?.then_some(manifest))
     }
 }
 

@@ -1,20 +1,26 @@
 //! A recorder that saves the run at each checkpoint.
 
 use std::{
+    fmt,
     ops::ControlFlow,
-    sync::{Arc, atomic::Ordering, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+        mpsc,
+    },
     thread,
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use contrail_machine::{Cpu, Received};
 use contrail_recording::{
-    Cadence, Ending, Error, Listener, Messages, Notice, Options, Prefix, Recording, RecordingId,
-    Traffic, TrafficError, TrafficReader, record_continuously,
+    Cadence, Ending, Error, Listener, Manifest, Messages, Notice, Options, Prefix, Recording,
+    RecordingId, Traffic, TrafficError, TrafficReader, WholeObjects, record_continuously,
 };
 use contrail_testkit::{Guest, echo_elf};
 use futures::{executor::block_on, future::try_join_all};
-use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
+use object_store::{Extensions, ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
 
 use crate::{failures::FailingStore, message, noise, verify};
 
@@ -93,6 +99,60 @@ fn a_store_that_is_away_neither_stalls_the_guest_nor_loses_anything() {
     let whole = block_on(Recording::open(disk.clone())).unwrap();
     assert_eq!((whole.facts().outputs, whole.facts().end), (MESSAGES, Ending::Exit));
     verify(&whole).unwrap();
+}
+
+/// Takes chunks, and the end of a run, but says of every length that it has failed.
+#[derive(Debug)]
+struct NoLengths {
+    disk: Arc<InMemory>,
+    /// Whether it stores the length all the same, as when only its answer is lost.
+    keeps_them: bool,
+    refusals: AtomicU32,
+}
+
+impl fmt::Display for NoLengths {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a store that refuses lengths")
+    }
+}
+
+#[async_trait::async_trait]
+impl WholeObjects for NoLengths {
+    async fn read(&self, name: &Path, _: &Extensions) -> object_store::Result<Bytes> {
+        self.disk.get(name).await?.bytes().await
+    }
+
+    async fn write(&self, name: &Path, bytes: Bytes) -> object_store::Result<()> {
+        let is_length = Manifest::parse(&bytes).is_ok_and(|manifest| manifest.prefix().is_some());
+        if !is_length || self.keeps_them {
+            self.disk.put(name, bytes.into()).await?;
+        }
+        if !is_length {
+            return Ok(());
+        }
+        assert!(self.refusals.fetch_add(1, Ordering::Relaxed) < 60, "the end was never sent");
+        Err(object_store::Error::Generic { store: "test", source: "too many lengths".into() })
+    }
+}
+
+#[test]
+fn a_length_that_the_store_refuses_keeps_back_no_later_manifest() {
+    for keeps_them in [false, true] {
+        let (disk, (listener, heard)) = (Arc::new(InMemory::new()), listener());
+        let store = NoLengths { disk: disk.clone(), keeps_them, refusals: 0.into() };
+        let messages = (0..5).map(|number| {
+            if number == 2 {
+                assert!(heard.recv().unwrap().is_none());
+            }
+            message(number, 1, noise(number, 100))
+        });
+        let traffic = &mut Messages::new(messages);
+        record(store.into_store(), &echo_elf(100), traffic, 14, listener).unwrap();
+        let whole = block_on(Recording::open(disk)).unwrap();
+        assert_eq!((whole.facts().outputs, whole.facts().end), (5, Ending::Exit));
+        assert_eq!(Vec::from_iter(heard.try_iter()), [Some((whole.id(), None))]);
+        verify(&whole).unwrap();
+    }
 }
 
 /// Each message takes a moment, but the guest has to wait for it only if the pipe `is_slow`.
