@@ -75,7 +75,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use contrail_etcd::{Compare, CompareOp, Etcd, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Etcd, GetOptions, KeyValue, TxnOp};
 use contrail_recording::RecordingId;
 pub use contrail_settings::Space;
 use contrail_settings::{Durability, Limits};
@@ -125,6 +125,16 @@ pub struct Catalog {
     signatures: Arc<SharedRead<bool>>,
     turns: ManifestTurns,
     emptying: Emptying,
+}
+
+/// Reads up to `most` of the claims on a recording, each as a key for [`claim_of`].
+pub fn get_claims(recording: RecordingId, most: usize) -> TxnOp {
+    let keys = GetOptions::new().with_prefix().with_keys_only().with_limit(most as i64);
+    TxnOp::get(lengths_key(recording), Some(keys))
+}
+
+pub fn claim_of(length: &KeyValue) -> Option<UploadId> {
+    length.key_str().ok()?.rsplit('/').next()?.parse().ok()
 }
 
 /// For the transaction that saves a query: holds while the recording is in the catalog.

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::quota::Room;
-use crate::{Catalog, Error};
+use crate::{Catalog, Error, claim_of};
 
 /// `UPLOAD`: a [`Folder`].
 pub(crate) const FOLDERS: &str = "/contrail/catalog/uploads/";
@@ -386,7 +386,7 @@ impl Stage {
 fn lengths_by_folder(mut found: Vec<KeyValue>) -> Result<Vec<(UploadId, Length)>, Error> {
     found.sort_by_key(KeyValue::create_revision);
     let named = |found: &KeyValue| {
-        let name = found.key_str().ok()?.rsplit('/').next()?.parse().ok()?;
+        let name = claim_of(found)?;
         Some(Seen::decode(found).map(|length| (name, length.value)))
     };
     found.iter().filter_map(named).collect()

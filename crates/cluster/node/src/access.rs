@@ -2,8 +2,10 @@
 //!
 //! Each claim on a recording has an owner and readers, and whoever any claim names may read it.
 //! Administrators may read everything. Once a recording is deleted, only its user may read a query.
+//! The ID alone cannot say whether it is, since anybody with a copy can upload the same run again. So a
+//! query remembers the claims that held its recording.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet, hash_map};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,9 +13,11 @@ use contrail_api::{ApiError, ErrorCode, QueryStatus, SavedRecording, Token};
 use contrail_catalog::{Entry, Label, UploadId};
 use contrail_engine::QueryId;
 use contrail_recording::RecordingId;
+use futures::TryFutureExt;
 use moka::future::Cache;
 
 use crate::Node;
+use crate::audit::CLAIMS_MAX;
 use crate::http::recordings::{refusal, saved};
 
 const EVERYONE: &str = "everyone";
@@ -25,7 +29,7 @@ const TRUST_FOR: Duration = Duration::from_secs(2);
 pub(crate) const FIRST_CHECK_PATIENCE: Duration = Duration::from_secs(10);
 /// The same for an open request, whose next look at etcd must not be late.
 pub(crate) const RECHECK_PATIENCE: Duration = Duration::from_millis(500);
-const REMEMBERED_MAX: u64 = 16_384;
+pub(crate) const REMEMBERED_MAX: u64 = 16_384;
 /// The claims are read again whenever one turns out to be outdated.
 const CLAIM_READS_MAX: usize = 4;
 
@@ -41,18 +45,34 @@ pub(crate) enum Subject {
 pub(crate) struct Origin {
     pub(crate) recording: RecordingId,
     pub(crate) user: String,
-    /// The oldest of those that held the recording when the query was asked.
+    /// Up to [`CLAIMS_MAX`] of those that held the recording when the query was asked. A link has
+    /// none, since it serves later claims too, and nor has a query of version 0.1.0.
     pub(crate) claims: Vec<UploadId>,
+    /// The claim that let its user ask it.
+    pub(crate) granted_by: Option<UploadId>,
+}
+
+impl Origin {
+    /// Whether the recording has been deleted, if `folders` hold its ID now.
+    fn is_deleted(&self, folders: &[UploadId]) -> bool {
+        let knows_all = (1..CLAIMS_MAX).contains(&self.claims.len());
+        folders.is_empty() || knows_all && !self.claims.iter().any(|own| folders.contains(own))
+    }
+
+    /// Whether the query is the token's own, and it was a deletion that took the recording from it.
+    fn is_left_to(&self, token: &Token, folders: &[UploadId]) -> bool {
+        let has_lost_claim = self.granted_by.is_some_and(|claim| !folders.contains(&claim));
+        self.user == token.user && (has_lost_claim || self.is_deleted(folders))
+    }
 }
 
 pub(crate) struct AccessControl {
     default_readers: Vec<String>,
-    /// When each check began that let a token in, by the token's ID. A refusal is never remembered,
-    /// so a new reader gets in at once.
-    granted: Cache<(String, RecordingId), Instant>,
+    /// When each check began that let a token in, and by which claim, under the token's ID. A refusal
+    /// is never remembered, so a new reader gets in at once.
+    granted: Cache<(String, RecordingId), (Instant, UploadId)>,
     /// The folders that hold a recording, which for a length are those of its run.
     folders: Cache<RecordingId, Arc<[UploadId]>>,
-    queries: Cache<QueryId, Origin>,
 }
 
 impl AccessControl {
@@ -60,7 +80,7 @@ impl AccessControl {
         check_readers(&default_readers)?;
         let granted = Cache::builder().max_capacity(REMEMBERED_MAX).time_to_live(TRUST_FOR).build();
         let folders = Cache::builder().max_capacity(REMEMBERED_MAX).time_to_live(TRUST_FOR).build();
-        Ok(AccessControl { default_readers, granted, folders, queries: Cache::new(REMEMBERED_MAX) })
+        Ok(AccessControl { default_readers, granted, folders })
     }
 
     /// A claim as the API shows it, with the readers that are in force.
@@ -72,17 +92,13 @@ impl AccessControl {
     pub(crate) fn readers_of<'a>(&'a self, label: &'a Label) -> &'a [String] {
         label.readers.as_ref().unwrap_or(&self.default_readers)
     }
-
-    pub(crate) async fn remember(&self, query: QueryId, origin: Origin) {
-        self.queries.insert(query, origin).await;
-    }
 }
 
 impl Node {
     pub(crate) async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError> {
         match subject {
             Subject::Recording(id) => Ok(id),
-            Subject::Query(id) => Ok(self.origin(id).await?.recording),
+            Subject::Query(id) => Ok(self.queries.origin(id).await?.recording),
         }
     }
 
@@ -90,7 +106,7 @@ impl Node {
     pub(crate) async fn claims_about(&self, subject: Subject) -> Result<Vec<UploadId>, ApiError> {
         let folders = self.folders_holding(self.recording_of(subject).await?).await?;
         Ok(match subject {
-            Subject::Query(id) if folders.is_empty() => self.origin(id).await?.claims,
+            Subject::Query(id) if folders.is_empty() => self.queries.origin(id).await?.claims,
             _ => folders.to_vec(),
         })
     }
@@ -116,24 +132,58 @@ impl Node {
         subject: Subject,
         patience: Duration,
     ) -> Result<(), ApiError> {
-        let recording = self.recording_of(subject).await?;
-        let key = (token.id.clone(), recording);
-        let (began, granted) = (Instant::now(), self.access.granted.get(&key).await);
-        if token.administrator || granted.is_some_and(|since| since.elapsed() < TRUST_FOR) {
-            return Ok(());
-        }
-        match (self.claim_for(token, recording, patience).await, subject) {
-            (Ok(_), _) => self.access.granted.insert(key, began).await,
-            (Err(error), Subject::Query(id)) if error.code == ErrorCode::UnknownRecording => {
-                if self.origin(id).await?.user != token.user {
-                    let reason =
-                        "the query's recording has been deleted, so only its user may read it";
-                    return Err(ApiError::new(ErrorCode::Forbidden, reason));
-                }
+        let origin = match subject {
+            Subject::Recording(id) => return self.grant(token, id, patience).await.map(drop),
+            Subject::Query(id) => self.queries.origin(id).await?,
+        };
+        let id = origin.recording;
+        let current_folders = || self.storage.catalog.folders_holding(id).map_err(refusal);
+        let deleted = || {
+            let reason = "the query's recording has been deleted, so only its user may read it";
+            ApiError::new(ErrorCode::Forbidden, reason)
+        };
+        match (self.grant(token, id, patience).await, origin.user == token.user) {
+            (Ok(Some(_)), false)
+                if origin.is_deleted(&self.folders_holding(id).await?)
+                    && origin.is_deleted(&current_folders().await?) =>
+            {
+                Err(deleted())
             }
-            (Err(error), _) => return Err(error),
+            (Ok(_), _) => Ok(()),
+            (Err(error), is_own) => match error.code {
+                ErrorCode::UnknownRecording if is_own => Ok(()),
+                ErrorCode::UnknownRecording => Err(deleted()),
+                ErrorCode::Forbidden
+                    if is_own && origin.is_left_to(token, &current_folders().await?) =>
+                {
+                    Ok(())
+                }
+                _ => Err(error),
+            },
         }
-        Ok(())
+    }
+
+    /// The claim by which the token may read the recording: its user's own, or else the oldest. An
+    /// administrator needs none.
+    pub(crate) async fn grant(
+        &self,
+        token: &Token,
+        id: RecordingId,
+        patience: Duration,
+    ) -> Result<Option<UploadId>, ApiError> {
+        if token.administrator {
+            return Ok(None);
+        }
+        let (key, began) = ((token.id.clone(), id), Instant::now());
+        if let Some((since, claim)) = self.access.granted.get(&key).await
+            && since.elapsed() < TRUST_FOR
+        {
+            return Ok(Some(claim));
+        }
+        let (oldest, own) = self.readable_claims(token, id, patience).await?;
+        let claim = own.unwrap_or(oldest.folder);
+        self.access.granted.insert(key, (began, claim)).await;
+        Ok(Some(claim))
     }
 
     /// The oldest claim that lets the token read the recording. Others' names stay hidden.
@@ -143,11 +193,22 @@ impl Node {
         id: RecordingId,
         patience: Duration,
     ) -> Result<SavedRecording, ApiError> {
+        Ok(self.access.show(self.readable_claims(token, id, patience).await?.0))
+    }
+
+    /// The oldest claim that the token may read, and the oldest of its user's own.
+    async fn readable_claims(
+        &self,
+        token: &Token,
+        id: RecordingId,
+        patience: Duration,
+    ) -> Result<(Entry, Option<UploadId>), ApiError> {
         let catalog = &self.storage.catalog;
         'reading: for _ in 0..CLAIM_READS_MAX {
-            for entry in catalog.claims_on(id).await.map_err(refusal)? {
-                let claim = self.access.show(entry.clone());
-                if !may_read(token, &claim) {
+            let entries = catalog.claims_on(id).await.map_err(refusal)?;
+            let own = entries.iter().find(|entry| is_own(token, entry)).map(|entry| entry.folder);
+            for entry in entries {
+                if !may_read(token, &self.access.show(entry.clone())) {
                     continue;
                 }
                 if !is_own(token, &entry)
@@ -155,7 +216,7 @@ impl Node {
                 {
                     continue 'reading;
                 }
-                return Ok(claim);
+                return Ok((entry, own));
             }
             let reason = format!("{} is not among the readers of the recording {id}", token.user);
             return Err(ApiError::new(ErrorCode::Forbidden, reason));
@@ -169,35 +230,35 @@ impl Node {
     }
 
     /// Applies the rule of [`Node::check_access`] to a list.
-    pub(crate) async fn retain_readable(
+    pub(crate) async fn readable_among(
         &self,
         token: &Token,
-        queries: &mut Vec<QueryStatus>,
-    ) -> Result<(), ApiError> {
+        queries: Vec<(Origin, QueryStatus)>,
+    ) -> Result<Vec<QueryStatus>, ApiError> {
         if token.administrator {
-            return Ok(());
+            return Ok(queries.into_iter().map(|(_, status)| status).collect());
         }
-        let mut grants = HashMap::<UploadId, bool>::new();
-        // A recording that has been deleted has `None`.
-        let mut is_readable = HashMap::<String, Option<bool>>::new();
-        for entry in self.list_for(token).await? {
-            let (folder, claim) = (entry.folder, self.access.show(entry));
-            grants.insert(folder, may_read(token, &claim));
-            if grants[&folder] {
-                is_readable.insert(claim.id, Some(true));
+        let entries = self.list_for(token).await?.into_iter();
+        let granted = entries.filter(|entry| may_read(token, &self.access.show(entry.clone())));
+        let granted = HashSet::<UploadId>::from_iter(granted.map(|entry| entry.folder));
+        let grants_any = |claims: &[UploadId]| claims.iter().any(|claim| granted.contains(claim));
+        let (mut folders_by_recording, mut readable) = (HashMap::new(), Vec::new());
+        for (origin, status) in queries {
+            if !grants_any(&origin.claims) {
+                if let hash_map::Entry::Vacant(slot) = folders_by_recording.entry(origin.recording)
+                {
+                    let folders = self.storage.catalog.folders_holding(origin.recording).await;
+                    slot.insert(folders.map_err(refusal)?);
+                }
+                let folders = &folders_by_recording[&origin.recording];
+                let is_shared = grants_any(folders) && !origin.is_deleted(folders);
+                if !is_shared && !origin.is_left_to(token, folders) {
+                    continue;
+                }
             }
+            readable.push(status);
         }
-        // The list has only each run's newest length.
-        for query in &*queries {
-            if !is_readable.contains_key(&query.recording) {
-                let id = query.recording.parse().expect("a status has a recording's ID");
-                let folders = self.storage.catalog.folders_holding(id).await.map_err(refusal)?;
-                let verdict = folders.iter().filter_map(|folder| grants.get(folder)).max();
-                is_readable.insert(query.recording.clone(), verdict.copied());
-            }
-        }
-        queries.retain(|query| is_readable[&query.recording].unwrap_or(query.user == token.user));
-        Ok(())
+        Ok(readable)
     }
 
     /// Every claim, once those that are shared with the token are confirmed.
@@ -214,15 +275,6 @@ impl Node {
             return catalog.list().await.map_err(refusal);
         }
         Ok(entries)
-    }
-
-    async fn origin(&self, id: QueryId) -> Result<Origin, ApiError> {
-        if let Some(known) = self.access.queries.get(&id).await {
-            return Ok(known);
-        }
-        let origin = self.queries.origin(id).await?;
-        self.access.remember(id, origin.clone()).await;
-        Ok(origin)
     }
 }
 

@@ -13,11 +13,10 @@ use contrail_peers::Piece;
 use contrail_query::{Policy, Query};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
-use futures::future::OptionFuture;
 
 use crate::Node;
-use crate::access::{FIRST_CHECK_PATIENCE, Origin, Subject};
-use crate::audit::{AuditLog, CLAIMS_MAX};
+use crate::access::{FIRST_CHECK_PATIENCE, Subject};
+use crate::audit::AuditLog;
 use crate::health::HealthCondition;
 use crate::http::recordings::refusal;
 use crate::queries::Division;
@@ -189,24 +188,21 @@ impl Service for Node {
         cold: bool,
     ) -> Result<QueryStatus, ApiError> {
         let submission = async {
+            let refusal = match self.grant(token, recording, FIRST_CHECK_PATIENCE).await {
+                Ok(claim) => {
+                    return self.queries.submit(token, key, (recording, claim), query, cold).await;
+                }
+                Err(refusal) => refusal,
+            };
             // A repeat is answered even if its recording has been deleted since.
-            let allowed =
-                self.check_access(token, Subject::Recording(recording), FIRST_CHECK_PATIENCE).await;
-            if let Err(refusal) = allowed {
-                let is_gone = refusal.code == ErrorCode::UnknownRecording;
-                let repeat =
-                    is_gone.then(|| self.queries.find_repeat(token, key, recording, query));
-                return OptionFuture::from(repeat).await.transpose()?.flatten().ok_or(refusal);
+            if matches!(refusal.code, ErrorCode::UnknownRecording | ErrorCode::Forbidden)
+                && let Some(status) = self.queries.find_repeat(token, key, recording, query).await?
+            {
+                let id = status.id.parse().expect("a status has a query's ID");
+                self.check_access(token, Subject::Query(id), FIRST_CHECK_PATIENCE).await?;
+                return Ok(status);
             }
-            let mut claims = self.claims_about(Subject::Recording(recording)).await?;
-            claims.truncate(CLAIMS_MAX);
-            claims.shrink_to_fit();
-            let origin = Origin { recording, user: token.user.clone(), claims };
-            let status = self.queries.submit(token, key, origin.clone(), query, cold).await?;
-            if let Ok(id) = status.id.parse() {
-                self.access.remember(id, origin).await;
-            }
-            Ok(status)
+            Err(refusal)
         };
         self.queries.through_door(&token.user, key, submission).await
     }
@@ -245,9 +241,8 @@ impl Service for Node {
     }
 
     async fn queries(&self, token: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError> {
-        let mut page = self.queries.list(filter).await?;
-        self.retain_readable(token, &mut page.queries).await?;
-        Ok(page)
+        let (queries, next) = self.queries.list(filter).await?;
+        Ok(QueryPage { queries: self.readable_among(token, queries).await?, next })
     }
 
     async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {

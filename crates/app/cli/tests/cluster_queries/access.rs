@@ -1,6 +1,6 @@
 //! The rules of `docs/operators/access.md`, on a cluster whose recordings are private.
 
-use contrail_api::{AuditEntry, ClaimChoice, ErrorCode, NewToken};
+use contrail_api::{AuditEntry, ClaimChoice, ErrorCode, IDEMPOTENCY_KEY, NewToken, QueryStatus};
 use contrail_client::{Client, Method};
 use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
@@ -49,6 +49,50 @@ async fn only_its_readers_reach_a_recording() {
     a_token_expires(&scene).await;
     only_its_user_reads_a_query_of_a_deleted_recording(&scene).await;
     the_audit_log_says_who_read_and_asked_what(&scene).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_upload_of_a_deleted_run_leaves_its_queries_with_their_users() {
+    let scene = Scene::start().await;
+    let (bob, copy) = (scene.user("bob", &[]).await, scene.copy().await);
+    scene.ann.delete_recording(scene.recording).await.unwrap();
+    bob.upload(&copy, "his", &|_, _| ()).await.unwrap();
+    let ann = scene.user("ann", &[]).await;
+    assert_answer(&ann, &scene.query, &echo(1).1).await;
+    assert_eq!(listed_queries(&ann).await, [&*scene.query]);
+    assert_eq!(listed_queries(&bob).await, [""; 0]);
+    eventually("he is refused", async || bob.status(&scene.query).await.is_err()).await;
+    assert_eq!(code(bob.status(&scene.query).await), ErrorCode::Forbidden);
+    assert_eq!(code(ann.recording(scene.recording).await), ErrorCode::Forbidden);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_who_deletes_her_claim_keeps_her_answers_though_another_has_one() {
+    let scene = Scene::start().await;
+    scene.share(&["user:bob"]).await;
+    let (bob, copy) = (scene.user("bob", &[]).await, scene.copy().await);
+    bob.upload(&copy, "his", &|_, _| ()).await.unwrap();
+    let request = json!({"recording": scene.recording.to_string(), "query": {}});
+    let submit = async |user: &Client| {
+        let post = |node: &contrail_client::Node| {
+            node.request(Method::POST, "/v1/queries").header(IDEMPOTENCY_KEY, "one").json(&request)
+        };
+        user.json::<QueryStatus>(post).await.unwrap().id
+    };
+    let query = submit(&bob).await;
+    ended(&bob, &query).await;
+    bob.delete_recording(scene.recording).await.unwrap();
+    scene.share(&[]).await;
+    let bob = scene.user("bob", &[]).await;
+    bob.status(&query).await.unwrap();
+    assert_eq!(submit(&bob).await, query);
+    assert_eq!(listed_queries(&bob).await, [&*query]);
+    assert_eq!(listed_queries(&scene.ann).await, [&*query, &*scene.query]);
+}
+
+async fn listed_queries(user: &Client) -> Vec<String> {
+    let page = user.queries(&Default::default()).await.unwrap();
+    page.queries.into_iter().map(|query| query.id).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -310,6 +354,12 @@ impl Scene {
     async fn share(&self, readers: &[&str]) {
         let readers = Vec::from_iter(readers.iter().map(ToString::to_string));
         self.ann.set_readers(self.recording, &ClaimChoice::default(), &readers).await.unwrap();
+    }
+
+    async fn copy(&self) -> InMemory {
+        let copy = InMemory::new();
+        self.ann.download(self.recording, &copy, &|_, _| ()).await.unwrap();
+        copy
     }
 
     async fn manifest(&self) -> Vec<u8> {

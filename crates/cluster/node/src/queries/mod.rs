@@ -48,8 +48,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use contrail_answers::{PartStore, SpareParts};
 use contrail_api::{
-    ApiError, EpochList, ErrorCode, NodeLoad, Progress, QueryFilter, QueryPage, QueryState,
-    QueryStatus, Token,
+    ApiError, EpochList, ErrorCode, NodeLoad, Progress, QueryFilter, QueryState, QueryStatus, Token,
 };
 use contrail_catalog::Catalog;
 use contrail_engine::{BlobId, Engine, NodeId, QueryId};
@@ -58,6 +57,7 @@ use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
 use contrail_settings::Limits;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use moka::future::Cache;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -81,7 +81,7 @@ use self::saves::Saves;
 pub(crate) use self::sinks::Division;
 pub(crate) use self::status_view::load_of;
 pub(crate) use self::submit::COORDINATED_MAX;
-use crate::access::Origin;
+use crate::access::{Origin, REMEMBERED_MAX};
 use crate::health::Health;
 use crate::metrics::QueryMetrics;
 use crate::quota::Quotas;
@@ -100,6 +100,7 @@ pub(crate) struct Queries {
     door: Door,
     saves: Saves,
     key_checks: KeyChecks,
+    origins: Cache<QueryId, Origin>,
     parts: Dependencies,
     /// What this node coordinates, or has just finished.
     attempts: Mutex<HashMap<QueryId, Arc<Attempt>>>,
@@ -140,6 +141,7 @@ impl Queries {
             door: Door::default(),
             saves: Saves::default(),
             key_checks: KeyChecks::start(etcd.clone()),
+            origins: Cache::new(REMEMBERED_MAX),
             etcd,
             lingering_room: Semaphore::new(parts.lingering_bytes as usize),
             parts,
@@ -160,10 +162,13 @@ impl Queries {
         Ok(QueryStatus { progress: status.progress.clone().or(progress), ..status })
     }
 
-    /// The query's recording, and its user.
     pub(crate) async fn origin(&self, id: QueryId) -> Result<Origin, ApiError> {
-        let Record { recording, user, claims, .. } = self.query_store.read(id).await?.record;
-        Ok(Origin { recording, user, claims })
+        if let Some(known) = self.origins.get(&id).await {
+            return Ok(known);
+        }
+        let origin = self.query_store.read(id).await?.record.origin();
+        self.origins.insert(id, origin.clone()).await;
+        Ok(origin)
     }
 
     pub(crate) async fn cancel(
@@ -203,7 +208,11 @@ impl Queries {
         Err(contended())
     }
 
-    pub(crate) async fn list(&self, filter: QueryFilter) -> Result<QueryPage, ApiError> {
+    /// One page, and where the next begins.
+    pub(crate) async fn list(
+        &self,
+        filter: QueryFilter,
+    ) -> Result<(Vec<(Origin, QueryStatus)>, Option<String>), ApiError> {
         let after = filter
             .after
             .as_ref()
@@ -213,8 +222,8 @@ impl Queries {
         let next = records.last().filter(|_| has_more).map(|(id, _)| id.to_string());
         let queries = (records.into_iter())
             .filter(|(_, record)| record.fits(&filter))
-            .map(|(id, record)| record.status(id));
-        Ok(QueryPage { queries: queries.collect(), next })
+            .map(|(id, record)| (record.origin(), record.status(id)));
+        Ok((queries.collect(), next))
     }
 
     /// On the whole cluster.

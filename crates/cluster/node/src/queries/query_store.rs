@@ -27,6 +27,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use contrail_api::{ApiError, ErrorCode, QueryState};
+use contrail_catalog::UploadId;
 use contrail_engine::QueryId;
 use contrail_etcd::{
     Compare, CompareOp, Etcd, GetOptions, KeyValue, Lease, LeaseId, SortOrder, SortTarget, Txn,
@@ -40,6 +41,7 @@ use serde::{Deserialize, Serialize};
 use super::failures::{Advance, FailureHistory};
 use super::record::{Record, Share};
 use super::sinks::Division;
+use crate::audit::CLAIMS_MAX;
 use crate::metrics::FailureCounts;
 use crate::stored::{decode, encode, unavailable};
 
@@ -115,7 +117,8 @@ pub(super) struct Preconditions {
     pub(super) earlier: Option<QueryId>,
     /// When the key was written, if it names a link that has ended. Otherwise 0, as for no key.
     void_key_revision: i64,
-    pub(super) recording_exists: bool,
+    /// Up to [`CLAIMS_MAX`] of those that hold the recording. Without any, it does not exist.
+    pub(super) claims: Vec<UploadId>,
     /// Of the user's running queries.
     pub(super) shares: Vec<Share>,
     /// `None` unless the new query is large.
@@ -225,11 +228,10 @@ impl QueryStore {
         let gets = [
             TxnOp::get(record.idempotency_key.as_str(), None),
             TxnOp::get(running_prefix(&record.user), Some(GetOptions::new().with_prefix())),
+            contrail_catalog::get_claims(record.recording, CLAIMS_MAX),
         ];
-        let exists = [contrail_catalog::exists(record.recording)];
-        let response =
-            self.txn(Txn::new().when(exists).and_then(gets.clone()).or_else(gets)).await?;
-        let [key_entry, running] = found(&response);
+        let response = self.txn(Txn::new().and_then(gets)).await?;
+        let [key_entry, running, claims] = found(&response);
         let earlier = match record.is_link() {
             true => self.link_if_running(key_entry.first()).await?,
             false => key_entry.first().map(id_under).transpose()?,
@@ -244,7 +246,7 @@ impl QueryStore {
         Ok(Preconditions {
             earlier,
             void_key_revision: void_key.map_or(0, KeyValue::mod_revision),
-            recording_exists: response.succeeded(),
+            claims: claims.iter().filter_map(contrail_catalog::claim_of).collect(),
             shares: running.iter().map(decode).collect::<Result<_, _>>()?,
             large_queries,
             revision: revision(&response),

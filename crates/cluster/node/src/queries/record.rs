@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::failures::{DEATHS_TO_QUARANTINE, FailureHistory};
 use super::query_store::link_key;
 use super::sinks::Sinks;
+use crate::access::Origin;
 
 /// How many transient failures a query that can only end as done may have before a failure is believed.
 const SECOND_TRIES_MAX: u32 = 2;
@@ -34,9 +35,11 @@ pub(super) struct Record {
     /// The etcd key: for a query a hash of what the user sent, and for a link its [`link_key`].
     pub(super) idempotency_key: String,
     pub(super) recording: RecordingId,
-    /// Those that held the recording at the start. The audit log names them once it is deleted.
+    /// This and the next are those of its [`Origin`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) claims: Vec<UploadId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) granted_by: Option<UploadId>,
     #[serde(with = "contrail_query::json")]
     pub(super) query: Query,
     /// It is not to use the linked graph.
@@ -102,6 +105,7 @@ impl Record {
             idempotency_key,
             recording,
             claims: Vec::new(),
+            granted_by: None,
             query,
             cold: false,
             share: Share::default(),
@@ -124,6 +128,11 @@ impl Record {
 
     pub(super) fn asked_with(self, token: &Token) -> Record {
         Record { by_administrator: token.administrator, token: Some(token.id.clone()), ..self }
+    }
+
+    pub(super) fn origin(&self) -> Origin {
+        let (user, claims) = (self.user.clone(), self.claims.clone());
+        Origin { recording: self.recording, user, claims, granted_by: self.granted_by }
     }
 
     pub(super) fn is_link(&self) -> bool {

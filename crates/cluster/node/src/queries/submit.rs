@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, Token};
+use contrail_catalog::UploadId;
 use contrail_engine::{Failure, QueryId};
 use contrail_query::Query;
 use contrail_recording::RecordingId;
@@ -16,7 +17,6 @@ use super::door::holding;
 use super::query_store::{Claim, LargeQueries, Preconditions, SMALL_QUERY_BYTES, idempotency_key};
 use super::record::{Record, Share, new_id};
 use super::saves::{Save, Verdict};
-use crate::access::Origin;
 use crate::health::HealthCondition;
 use crate::stored::unavailable;
 
@@ -59,12 +59,13 @@ impl Queries {
         self: &Arc<Self>,
         token: &Token,
         key: &[u8],
-        Origin { recording, user, claims }: Origin,
+        (recording, granted_by): (RecordingId, Option<UploadId>),
         query: Query,
         cold: bool,
     ) -> Result<QueryStatus, ApiError> {
         let key = idempotency_key(&token.user, key);
-        let record = Record { cold, claims, ..Record::new(user, key, recording, query) };
+        let record =
+            Record { cold, granted_by, ..Record::new(token.user.clone(), key, recording, query) };
         self.start(record.asked_with(token)).await
     }
 
@@ -115,6 +116,9 @@ impl Queries {
         if let Some(earlier) = self.judge(&preconditions, &record)? {
             return self.repeat(earlier, &record).await;
         }
+        if !record.is_link() {
+            record.claims.clone_from(&preconditions.claims);
+        }
         if self.coordinated() >= COORDINATED_MAX || self.parts.leave.is_cancelled() {
             return Err(unavailable("this node cannot coordinate another query now"));
         }
@@ -154,8 +158,9 @@ impl Queries {
                 let Record { user, recording, kind, .. } = &record;
                 tracing::info!(user, %recording, ?kind, "accepted");
                 self.metrics.accepted.inc_by((!record.is_link()).into());
-                let status = record.clone().status(id);
+                let (origin, status) = (record.origin(), record.clone().status(id));
                 self.coordinate(Claim { id, record, revision, lease }, Start::Admitted(run));
+                self.origins.insert(id, origin).await;
                 Ok(status)
             }
             Verdict::Repeats(earlier) => {
@@ -175,7 +180,7 @@ impl Queries {
         if preconditions.earlier.is_some() {
             return Ok(preconditions.earlier);
         }
-        if !preconditions.recording_exists {
+        if preconditions.claims.is_empty() {
             let unknown = contrail_catalog::Error::UnknownRecording(record.recording);
             return Err(crate::http::recordings::refusal(unknown));
         }
