@@ -93,3 +93,9 @@ def test_no_other_user_changes_what_a_name_means(serve: Serve) -> None:
             client.recording(captured)
     for wanted, digit in [("day", "a"), ("aaaaaa", "a"), ("f" * 64, "f")]:
         assert client.recording(wanted).id == digit * 64
+
+
+def test_the_first_digits_of_an_earlier_length_stay_good(serve: Serve) -> None:
+    newest_and_then_fitting = iter([claim("b", "day", "alice"), claim("a", "day", "alice")])
+    node = serve(lambda _: (200, {"recordings": [next(newest_and_then_fitting)]}))
+    assert contrail.Client([node], "token").recording("aaaaaa").id == "a" * 64

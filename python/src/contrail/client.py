@@ -12,7 +12,7 @@ from contrail.answer import Answer
 from contrail.recording import Recording
 from contrail.transport import ContrailError, Transport
 
-SHORTEST_ID = 6
+SHORT_ID = "[0-9a-f]{6,63}"
 
 
 class Client:
@@ -71,8 +71,11 @@ class Client:
             user = self._transport.call("GET", "/v1/session")["user"]
             if named[0]["owner"] != user:
                 named += timed + [claim for claim in displaced if claim["owner"] == user]
-        is_id = len(wanted) >= SHORTEST_ID
-        return named + [claim for claim in claims if is_id and claim["id"].startswith(wanted)]
+        if re.fullmatch(SHORT_ID, wanted):
+            # The plain list has only the newest length of each run.
+            lengths = self._transport.call("GET", "/v1/recordings", params={"id": wanted})
+            named += [claim for claim in lengths["recordings"] if claim["id"].startswith(wanted)]
+        return named
 
 
 def _requested_name(claim: dict[str, Any]) -> str:

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
-use contrail_api::{ClaimChoice, SavedRecording};
+use contrail_api::{ClaimChoice, RecordingFilter, SavedRecording};
 use contrail_client::Client;
 use contrail_recording::RecordingId;
 use contrail_settings::{ClientSettings, Secret};
@@ -71,7 +71,13 @@ pub(crate) async fn find_claim(
     if let Ok(id) = wanted.parse() {
         return Ok((id, ClaimChoice::default(), client.recording(id).await?));
     }
-    let (all, session) = tokio::try_join!(client.recordings(), client.session())?;
+    let (mut all, session) = tokio::try_join!(client.recordings(), client.session())?;
+    if RecordingId::may_begin_with(wanted) {
+        // The list has only newest lengths, and the digits may be those of an earlier one.
+        let filter = RecordingFilter { id: Some(wanted.into()), ..RecordingFilter::default() };
+        all.retain(|claim| !filter.fits(claim));
+        all.extend(client.recordings_that_fit(&filter).await?);
+    }
     let found = names::resolve(&all, &session.user, wanted).map_err(bad_input)?;
     let first = found[0];
     let is_one_claim =

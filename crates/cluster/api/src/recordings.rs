@@ -135,6 +135,9 @@ pub struct ClaimChange {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct RecordingFilter {
+    /// Six or more first digits of an ID. A claim is then listed at each of its lengths that fits,
+    /// and not at its newest.
+    pub id: Option<String>,
     /// Its name, with or without the suffix that it got if that was taken, or any label's value.
     pub of: Option<String>,
     /// `KEY=VALUE`, or several with commas between them.
@@ -156,7 +159,8 @@ impl RecordingFilter {
             let (key, value) = label.split_once('=').unwrap_or((label, ""));
             claim.labels.get(key).is_some_and(|own| own == value)
         };
-        self.of.as_ref().is_none_or(goes_by)
+        self.id.as_ref().is_none_or(|digits| claim.id.starts_with(digits))
+            && self.of.as_ref().is_none_or(goes_by)
             && self.labels.as_ref().is_none_or(|labels| labels.split(',').all(has_label))
             && self.from.is_none_or(|from| claim.last_time.is_some_and(|last| last.0 >= from.0))
             && self.to.is_none_or(|to| claim.first_time.is_some_and(|first| first.0 <= to.0))

@@ -158,6 +158,13 @@ impl Catalog {
         lengths_by_folder(self.etcd.list(&lengths_key(id)).await?)
     }
 
+    /// The same for all recordings whose IDs begin with `digits`.
+    pub async fn lengths_beginning(&self, digits: &str) -> Result<Vec<(UploadId, Length)>, Error> {
+        assert!(RecordingId::may_begin_with(digits), "or this could read every length");
+        let all = GetOptions::new().with_prefix();
+        lengths_by_folder(self.etcd.range(&format!("{LENGTHS}{digits}"), all).await?.take_kvs())
+    }
+
     /// The same for a query that is running, which may also read what was deleted since it began.
     pub(crate) async fn folders_for_queries(
         &self,

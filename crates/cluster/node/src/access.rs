@@ -224,8 +224,23 @@ impl Node {
         Err(refusal(contrail_catalog::Error::Contended))
     }
 
-    pub(crate) async fn claims_for(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError> {
-        let claims = self.list_for(token).await?.into_iter().map(|entry| self.access.show(entry));
+    /// Each at its newest length, or at all those whose IDs begin with `digits`.
+    pub(crate) async fn claims_for(
+        &self,
+        token: &Token,
+        digits: Option<&str>,
+    ) -> Result<Vec<SavedRecording>, ApiError> {
+        let mut entries = self.list_for(token).await?;
+        if let Some(digits) = digits {
+            let lengths = self.storage.catalog.lengths_beginning(digits).await.map_err(refusal)?;
+            let labels = entries.into_iter().map(|entry| (entry.folder, entry.label));
+            let labels = HashMap::<UploadId, Label>::from_iter(labels);
+            let entry = |(folder, length)| {
+                Some(Entry { folder, label: labels.get(&folder)?.clone(), length })
+            };
+            entries = lengths.into_iter().filter_map(entry).collect();
+        }
+        let claims = entries.into_iter().map(|entry| self.access.show(entry));
         Ok(claims.filter(|claim| may_read(token, claim)).collect())
     }
 

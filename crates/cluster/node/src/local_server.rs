@@ -200,7 +200,11 @@ impl Service for LocalService {
         Ok(LoadPage { nodes: Vec::from_iter(after.is_none().then_some(only)), next: None })
     }
 
-    async fn recordings(&self, _: &Token) -> Result<Vec<SavedRecording>, ApiError> {
+    async fn recordings(
+        &self,
+        _: &Token,
+        _: Option<&str>,
+    ) -> Result<Vec<SavedRecording>, ApiError> {
         Ok(vec![self.entry.clone()])
     }
 

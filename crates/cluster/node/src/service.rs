@@ -41,7 +41,12 @@ pub(crate) trait Service: Send + Sync {
     async fn cluster(&self) -> Result<ClusterView, ApiError>;
     async fn load(&self, after: Option<String>) -> Result<LoadPage, ApiError>;
 
-    async fn recordings(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError>;
+    /// With `digits`, these include the earlier lengths whose IDs begin so.
+    async fn recordings(
+        &self,
+        token: &Token,
+        digits: Option<&str>,
+    ) -> Result<Vec<SavedRecording>, ApiError>;
     async fn describe(&self, token: &Token, id: RecordingId) -> Result<SavedRecording, ApiError>;
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError>;
     async fn has_every_claim(&self, user: &str, id: RecordingId) -> Result<bool, ApiError>;
@@ -155,8 +160,12 @@ impl Service for Node {
         self.queries.loads(after).await
     }
 
-    async fn recordings(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError> {
-        self.claims_for(token).await
+    async fn recordings(
+        &self,
+        token: &Token,
+        digits: Option<&str>,
+    ) -> Result<Vec<SavedRecording>, ApiError> {
+        self.claims_for(token, digits).await
     }
 
     async fn describe(&self, token: &Token, id: RecordingId) -> Result<SavedRecording, ApiError> {

@@ -89,6 +89,11 @@ pub struct Chunk {
 impl RecordingId {
     /// Commands take this many first digits for the whole. Fewer might be a slip of the hand.
     pub const DIGITS_MIN: usize = 6;
+
+    pub fn may_begin_with(text: &str) -> bool {
+        (RecordingId::DIGITS_MIN..=64).contains(&text.len())
+            && text.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
+    }
 }
 
 impl ChunkHash {

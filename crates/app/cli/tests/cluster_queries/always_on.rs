@@ -149,6 +149,31 @@ async fn every_acknowledged_length_outlives_its_recorder_and_answers_exactly() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_first_digits_of_an_earlier_length_stay_good_and_only_for_its_readers() {
+    let private = |settings: &mut NodeSettings| settings.access.default_readers.clear();
+    let (site, folder) = (Site::with_settings(1, private).await, tempfile::tempdir().unwrap());
+    let mut recorder = Recorder::start(&site, folder.path(), "--upload routing").await;
+    let mut lengths = Vec::new();
+    for _ in 0..2 {
+        recorder.talk(1).await;
+        recorder.is_saved(&site, "routing").await;
+        lengths.push(info(&site, "routing").await["id"].as_str().unwrap().to_owned());
+    }
+    recorder.kill().await;
+    let bob = site.through_as(0, &site.token_for("bob").await.secret);
+    let found_by_bob = async |id: &str| {
+        let path = format!("/v1/recordings?id={}", &id[..12]);
+        bob.json::<Value>(|node| node.stream(&path)).await.unwrap()["recordings"].clone()
+    };
+    for id in &lengths {
+        assert_eq!(info(&site, &id[..12]).await["id"], **id);
+        assert_eq!(found_by_bob(id).await, Value::Array(Vec::new()));
+    }
+    site.ok("recordings share routing user:bob", "").await;
+    assert_eq!(found_by_bob(&lengths[0]).await[0]["id"], lengths[0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_recorder_is_told_of_a_damaged_chunk_and_loses_nothing_that_follows() {
     let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
     let mut recorder = Recorder::start(&site, folder.path(), "--upload routing").await;

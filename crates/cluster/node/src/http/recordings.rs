@@ -14,7 +14,7 @@ use contrail_api::{
     Rebuild, RecordingFilter, RecordingList, RunFacts, SavedRecording, Upload,
 };
 use contrail_catalog::{Entry, Error, Label, LabelChange, Length, User};
-use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
+use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, RecordingId};
 use utoipa_axum::routes;
 
 use super::admission::Allowance;
@@ -136,10 +136,14 @@ async fn list_recordings(
     allowance: Allowance,
     Parameters(filter): Parameters<RecordingFilter>,
 ) -> Result<Response, ApiError> {
+    let digits = filter.id.as_deref();
+    if !digits.is_none_or(RecordingId::may_begin_with) {
+        return Err(malformed("`id` must be six or more first digits of an ID"));
+    }
     // The turn covers the list until its response has room among the bodies.
     let turn = service.quotas().lists.empty_permit(&token.user);
     turn.resize(1).await?;
-    let mut recordings = service.recordings(&token).await?;
+    let mut recordings = service.recordings(&token, digits).await?;
     recordings.retain(|claim| filter.fits(claim));
     let response = Json(RecordingList { recordings }).into_response();
     allowance.reserve(response.body().size_hint().lower()).await?;
