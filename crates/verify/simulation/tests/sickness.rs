@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use contrail_scheduler::{Event, Limits, NodeId, QueryId, TICK, UserId};
-use contrail_simulation::{Cluster, Ending, Question};
+use contrail_simulation::{Cluster, Ending, Fault, Question};
 
 use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
 
@@ -72,9 +72,7 @@ fn a_machine_that_was_sick_is_used_again_once_it_is_well() {
 fn a_sick_machine_has_others_run_the_linked_queries_that_are_sent_to_it() {
     check(6, |seed| {
         let (mut cluster, nodes) = cluster(seed, 4, 1);
-        let question = question(&subject(&mut cluster, 8), seed);
-        cluster.link(nodes[0], &question, u64::MAX);
-        assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+        let question = linked_question(&mut cluster, nodes[0], seed);
         cluster.freeze_executors(nodes[1]);
         cluster.submit(nodes[1], &question);
         cluster.run_for(FOUND_WITHIN);
@@ -116,4 +114,59 @@ fn work_that_fits_only_on_a_sick_machine_ends_with_an_error() {
         assert!(matches!(cluster.ending(query), Some(Ending::Failed(_))));
         cluster.finish(DEADLINE)
     });
+}
+
+#[test]
+fn a_sick_machine_that_has_the_store_takes_no_task_from_slow_ones() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 1);
+        let question = linked_question(&mut cluster, nodes[0], seed);
+        cluster.freeze_executors(nodes[2]);
+        cluster.submit(nodes[2], &question);
+        cluster.run_for(FOUND_WITHIN);
+        nodes[..2].iter().for_each(|node| cluster.report_slowness(*node));
+        cluster.pace.step = Duration::from_secs(1);
+        let queries = Vec::from_iter(nodes.iter().map(|node| cluster.submit(*node, &question)));
+        finish_with_answers(cluster, &queries)
+    });
+}
+
+#[test]
+fn nor_does_a_machine_that_is_too_small_for_it() {
+    check(6, |seed| {
+        let (mut cluster, nodes, question) = one_large_machine(seed);
+        cluster.report_slowness(nodes[0]);
+        cluster.pace.step = Duration::from_secs(1);
+        let query = cluster.submit(nodes[seed as usize % 2], &question);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_short_pause_of_the_only_large_machine_makes_no_task_too_large() {
+    // Only some seeds make a job of one task, which waits for no survey.
+    check(30, |seed| {
+        let (mut cluster, nodes, question) = one_large_machine(seed);
+        cluster.pace.step = Duration::from_millis(1);
+        cluster.strike(Fault::Pause(nodes[0], Duration::from_millis(500)));
+        let query = cluster.submit(nodes[1], &question);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+fn linked_question(cluster: &mut Cluster, node: NodeId, seed: u64) -> Question {
+    let question = question(&subject(cluster, 8), seed);
+    cluster.link(node, &question, u64::MAX);
+    assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+    question
+}
+
+/// It is the first, and the next query fits on no other.
+fn one_large_machine(seed: u64) -> (Cluster, Vec<NodeId>, Question) {
+    let mut cluster = Cluster::new(seed);
+    let node_of = |memory_bytes| Limits { memory_bytes, ..Limits::new(1, 800, u64::MAX) };
+    let nodes = cluster.start([4 << 30, 1 << 29, 1 << 29].map(node_of));
+    let question = linked_question(&mut cluster, nodes[0], seed);
+    cluster.appetites.insert(QueryId(0), 1 << 30);
+    (cluster, nodes, question)
 }

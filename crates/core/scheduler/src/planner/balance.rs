@@ -140,7 +140,12 @@ impl Planner {
             let is_stuck = match replay.phase() {
                 Phase::Waiting => is_due && capacity.idle_cores == 0,
                 _ if capacity.store != StoreAccess::Prompt => {
-                    stalled >= CONFIRMATION_LASTS && self.has_better_access_than(capacity.store)
+                    stalled >= CONFIRMATION_LASTS
+                        && self.workers.offers_better_access(
+                            capacity.store,
+                            self.replay_appetite,
+                            context.now,
+                        )
                 }
                 _ => {
                     has_evidence
@@ -153,10 +158,6 @@ impl Planner {
         }
         stuck.sort();
         stuck.into_iter().map(|(_, id)| id).collect()
-    }
-
-    pub(super) fn has_better_access_than(&self, access: StoreAccess) -> bool {
-        self.workers.live().any(|(_, view)| view.capacity.store > access)
     }
 
     /// Leaves a gap, which the next placement cuts up for the idle cores.

@@ -60,7 +60,10 @@ impl Planner {
 
         for id in self.workers.views[&from].tasks.clone() {
             let Some(assignment) = self.workers.assignments.get(&id) else { continue };
-            let is_stranded = assignment.uses_graph && self.has_better_access_than(capacity.store);
+            let is_stranded = assignment.uses_graph && {
+                let appetite = self.jobs[&assignment.job].dataflow.appetite_of(id);
+                self.workers.offers_better_access(capacity.store, appetite, context.now)
+            };
             let report = tasks.iter().find(|task| task.id == id);
             let has_ended = report.is_some_and(|task| task.outcome.is_some());
             match report {

@@ -48,7 +48,9 @@ impl Appetite {
             return false;
         }
         self.too_small_bytes = self.too_small_bytes.max(memory.worker_bytes);
+        // A member that has yet to report may be larger, though it is not late enough to be awaited.
         memory.worker_bytes >= workers.largest.0
+            && workers.views.values().all(|view| view.state != State::New)
     }
 }
 

@@ -14,7 +14,7 @@ use super::{
     verdicts::Appetite,
 };
 use crate::{
-    Blob, BlobId, Event, JobId, Member, NodeId, Phase, Stored, Task, TaskId, Work,
+    Blob, BlobId, Event, JobId, Member, NodeId, Phase, StoreAccess, Stored, Task, TaskId, Work,
     message::{Body, Capacity, JobOrder, Orders, ReplayReport, Scope, TaskOrder, TaskReport},
     peer::Context,
     tuning::CONFIRMATION_LASTS,
@@ -177,6 +177,18 @@ impl Workers {
             .filter(|(id, view)| Some(trouble(*id, view)) == least)
             .map(|(id, _)| id)
             .collect()
+    }
+
+    /// Whether such work would get better access to the store if it were placed again. Only the workers
+    /// that it would go to count, or it would come straight back, and be withdrawn again without end.
+    pub(super) fn offers_better_access(
+        &self,
+        own: StoreAccess,
+        appetite: Appetite,
+        now: Tick,
+    ) -> bool {
+        own != StoreAccess::Prompt
+            && self.usable(appetite, now).iter().any(|id| self.views[id].capacity.store > own)
     }
 
     /// Whether the task is on a sick worker, and a sound one has the memory to take it.

@@ -9,7 +9,7 @@ use crate::{
     Blob, EpochInput, Method, NodeId, Stage, StoreAccess, Task, TaskId, Work,
     job::Direction,
     peer::Context,
-    planner::{quarantine::Subject, tiling::Tiling, workers::Workers},
+    planner::{quarantine::Subject, tiling::Tiling, verdicts::Appetite, workers::Workers},
     tuning::{EPOCHS_PER_TASK_MAX, RESERVATION_MIN, TASKS_PER_CORE},
 };
 
@@ -463,6 +463,10 @@ impl Dataflow {
             *slot = Slot { task: Some(id), ..Slot::default() };
         }
         id
+    }
+
+    pub(in crate::planner) fn appetite_of(&self, task: TaskId) -> Appetite {
+        self.appetites[self.column(self.tasks[&task])]
     }
 
     /// The target's stage, or one past the last for a final step.
