@@ -18,8 +18,8 @@ either.
 ## Requests that name no claim
 
 A late copy has the bytes of a new request, but not its connection. TLS lets a client send only after the node has accepted the connection, and the client sent the copy before it had an answer to another.
-So the store has a note of when each such request was last served, and on which connection (`repeats.rs`, `notes.rs`). If that was on another, and after this one was accepted, the request may change only the claim and version that the other found.
-Otherwise it is 503, and the node closes the connection. A sender that still waits repeats it, as after any 503; a copy that was given up has nobody to do that.
+So the store has a note of when each such request was last served, and on which connection (`repeats.rs`, `notes.rs`). If that was on another, and after this one was accepted, the request may change nothing ([L410](l410-refusal-rearms-late-copy.md)).
+Unless it has nothing to do it is 503, and the node closes the connection. A sender that still waits repeats it, as after any 503; a copy that was given up has nobody to do that.
 
 The claim is chosen before the note is read, and then only that version is changed. So it also holds for a node that stands still in the middle. A deletion leaves the note in whatever words it was asked for.
 

@@ -14,17 +14,12 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 use rand::seq::SliceRandom;
 
-use crate::{Catalog, Error, UploadId, User, layout};
+use crate::{Catalog, Error, User, layout};
 
 const NOTES_PER_USER_MAX: usize = 1024;
 const REMOVALS_BETWEEN_LISTINGS: usize = 32;
 /// In the place of a request's hash. It sorts after all of those.
 const ANY_REQUEST: &str = "whichever";
-/// In the place of any other part of a name.
-const NONE: &str = "none";
-
-/// The claim that a request found, and the version of that.
-pub(crate) type Found = Option<(UploadId, u64)>;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Served {
@@ -32,7 +27,6 @@ pub(crate) struct Served {
     pub(crate) at: SystemTime,
     /// The requests of one connection arrive in their order. `None` if this one may have been late itself.
     pub(crate) connection: Option<u64>,
-    pub(crate) found: Found,
 }
 
 #[derive(Debug)]
@@ -101,11 +95,12 @@ impl Notes {
         self.listed.len() >= NOTES_PER_USER_MAX
     }
 
-    /// The request's own notes, and those for any request that their writers had not seen.
-    pub(crate) fn about(&self, request: ChunkHash) -> Vec<&Note> {
+    /// The request's own notes, and those for any request or an `unread` one that their writers had not seen.
+    pub(crate) fn about(&self, request: ChunkHash, unread: ChunkHash) -> Vec<&Note> {
         let own = self.listed.iter().filter(|note| note.request == Some(request));
         let newest = own.clone().map(|note| note.number).max().unwrap_or(0);
-        let is_unseen = |note: &&Note| note.request.is_none() && note.number >= newest;
+        let is_unseen =
+            |note: &&Note| note.request.is_none_or(|hash| hash == unread) && note.number >= newest;
         own.chain(self.listed.iter().filter(is_unseen)).collect()
     }
 
@@ -113,24 +108,21 @@ impl Notes {
         self.listed.iter().filter(|note| is_wanted(note)).map(|note| note.path.clone()).collect()
     }
 
-    fn next_path(&self, request: &str, Served { at, connection, found }: Served) -> Path {
+    fn next_path(&self, request: &str, Served { at, connection }: Served) -> Path {
         let number = self.listed.iter().map(|note| note.number + 1).max().unwrap_or(0);
         let at = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos();
-        let connection = connection.map_or(NONE.into(), |connection| connection.to_string());
-        let found = found.map_or(NONE.into(), |(claim, version)| format!("{claim}.{version}"));
-        format!("{}/{request}-{number:020}-{at}-{connection}-{found}", self.folder).into()
+        let connection = connection.map_or("none".into(), |connection| connection.to_string());
+        format!("{}/{request}-{number:020}-{at}-{connection}", self.folder).into()
     }
 }
 
 impl Note {
     fn parse(object: ObjectMeta) -> Option<Note> {
         let parts = Vec::from_iter(object.location.filename()?.split('-'));
-        let [request, number, at, connection, found] = parts[..] else { return None };
-        let found = found.split_once('.');
+        let [request, number, at, connection] = parts[..] else { return None };
         let served = Served {
             at: SystemTime::UNIX_EPOCH + Duration::from_nanos(at.parse().ok()?),
             connection: connection.parse().ok(),
-            found: found.and_then(|(claim, version)| claim.parse().ok().zip(version.parse().ok())),
         };
         Some(Note {
             request: request.parse().ok(),

@@ -6,8 +6,12 @@
 //! has [a note](crate::notes) of when each user's request was last served, and a request *may be late* if
 //! the same one has been served on another connection since its own was accepted.
 //!
-//! Such a request changes nothing that the other copy did not find. A sender that still waits is told to
-//! repeat it, and does so on a new connection.
+//! Two rules then keep every copy harmless, whatever became of the others:
+//!
+//! 1. No request is answered before it has its note, be the answer a refusal. `busy` and `unavailable`
+//!    are no answers.
+//! 2. A request that may be late changes nothing. It succeeds if it has nothing to do. Otherwise a sender
+//!    that still waits is told to repeat it, and does so on a new connection.
 //!
 //! The nodes' clocks and the store's each say which came first, and either is enough to refuse a request.
 
@@ -16,13 +20,15 @@ use std::time::{Duration, Instant, SystemTime};
 use contrail_recording::{ChunkHash, RecordingId};
 use serde::Serialize;
 
-use crate::notes::{Found, Note, Served};
+use crate::notes::{Note, Served};
 use crate::state::encode;
 use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, LabelChange, UploadId, User};
 
 /// The store tells its time in whole seconds, and takes a while over that. So its clock does not judge
 /// what was served this soon after a connection was accepted.
 const STORE_CLOCK_SLACK: Duration = Duration::from_secs(1);
+/// No label has it, so a request that gives it can change none.
+const NO_VERSION: u64 = u64::MAX;
 
 /// The connection on which a request came.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +44,8 @@ pub(crate) enum Wish<'a> {
     Deletion,
     Label(&'a LabelChange),
     Readers(&'a [String]),
+    /// It was refused before it was read, so its note counts for every request about the recording.
+    Unread,
 }
 
 impl Sender {
@@ -48,6 +56,16 @@ impl Sender {
 }
 
 impl Catalog {
+    /// Call it before refusing a change that names no claim, unless the catalog has refused it.
+    pub async fn note_refusal(
+        &self,
+        id: RecordingId,
+        user: &User,
+        sender: Sender,
+    ) -> Result<(), Error> {
+        self.note_served(user, (id, None, Wish::Unread), Some(sender)).await.map(drop)
+    }
+
     /// Has `act` change the claim that `choice` means. It is given the version that it may change, if any.
     pub(crate) async fn change_chosen<T, F: Future<Output = Result<T, Error>>>(
         &self,
@@ -59,22 +77,16 @@ impl Catalog {
         if choice.sender.is_none() || choice.claim.is_some() {
             return act(self.choose(id, choice, user).await?.folder, choice.clone()).await;
         }
-        let request = request_hash(id, choice.name.as_deref(), wish);
+        let request = (id, choice.name.as_deref(), wish);
         for _ in 0..ATTEMPTS_MAX {
             // In this order, since the node may stand still between any two steps.
             let chosen = self.choose(id, choice, user).await;
-            let rival =
-                self.note_served(user, request, choice.sender, chosen.as_ref().ok()).await?;
+            let may_be_late = self.note_served(user, request, choice.sender).await?;
             let Entry { folder, label, .. } = chosen?;
-            let version = match rival.map(|rival| rival.found) {
-                None => choice.version.unwrap_or(label.version),
-                Some(Some((found, version))) if found == folder => {
-                    choice.version.map_or(version, |given| given.min(version))
-                }
-                Some(_) => return Err(Error::MayBeLate),
-            };
+            let version =
+                if may_be_late { NO_VERSION } else { choice.version.unwrap_or(label.version) };
             match act(folder, Choice { version: Some(version), ..choice.clone() }).await {
-                Err(Error::Changed(_)) if rival.is_some() => return Err(Error::MayBeLate),
+                Err(Error::Changed(_)) if may_be_late => return Err(Error::MayBeLate),
                 Err(Error::Changed(_)) if choice.version.is_none() => {}
                 outcome => return outcome,
             }
@@ -82,27 +94,24 @@ impl Catalog {
         Err(Error::Contended)
     }
 
-    /// Gives what was noted of the same request, if this one may be a late copy of that.
+    /// Says whether the request may be a late copy.
     async fn note_served(
         &self,
         user: &User,
-        request: ChunkHash,
+        (id, name, wish): (RecordingId, Option<&str>, Wish<'_>),
         sender: Option<Sender>,
-        chosen: Option<&Entry>,
-    ) -> Result<Option<Served>, Error> {
+    ) -> Result<bool, Error> {
+        let (request, unread) =
+            (request_hash(id, name, wish), request_hash(id, None, Wish::Unread));
         let notes = self.notes_of(user).await?;
-        let rivals = self.rivals(sender, notes.about(request)).await?;
+        let may_be_late = self.has_rival(sender, notes.about(request, unread)).await?;
         if notes.is_full() {
-            let has_no_rival = self.rivals(sender, notes.all()).await?.is_empty();
-            let spared = sender.filter(|_| has_no_rival);
-            self.replace_all_notes(&notes, Served::now(spared, None)).await?;
+            let has_rival = self.has_rival(sender, notes.all()).await?;
+            self.replace_all_notes(&notes, Served::now(sender.filter(|_| !has_rival))).await?;
         }
-        let found = rivals.iter().map(|rival| rival.served.found).reduce(found_by_both);
         // The time is this node's, so that a clock that was ahead refuses nobody twice.
-        let rival = found.map(|found| Served { at: SystemTime::now(), connection: None, found });
-        let served = rival.unwrap_or_else(|| Served::now(sender, chosen));
-        self.replace_notes(&notes, request, served).await?;
-        Ok(rival)
+        self.replace_notes(&notes, request, Served::now(sender.filter(|_| !may_be_late))).await?;
+        Ok(may_be_late)
     }
 
     /// Before a claim is deleted. Its user may have asked for that in other words, and have had no answer.
@@ -113,48 +122,35 @@ impl Catalog {
         claim: &Entry,
     ) -> Result<(), Error> {
         for name in [None, Some(&*claim.label.name)] {
-            let request = request_hash(id, name, Wish::Deletion);
-            self.note_served(user, request, choice.sender, Some(claim)).await?;
+            self.note_served(user, (id, name, Wish::Deletion), choice.sender).await?;
         }
         Ok(())
     }
 
-    /// Those of `notes` that another connection has left since `sender`'s was accepted.
-    async fn rivals<'a>(
+    /// Whether another connection has left any of `notes` since `sender`'s was accepted.
+    async fn has_rival(
         &self,
         sender: Option<Sender>,
-        mut notes: Vec<&'a Note>,
-    ) -> Result<Vec<&'a Note>, Error> {
-        let Some(sender) = sender else { return Ok(Vec::new()) };
+        mut notes: Vec<&Note>,
+    ) -> Result<bool, Error> {
+        let Some(sender) = sender else { return Ok(false) };
         notes.retain(|note| note.served.connection != Some(sender.connection));
-        let is_later_by_nodes = |note: &&Note| note.served.at >= sender.accepted_at;
-        if notes.iter().all(is_later_by_nodes) {
-            return Ok(notes);
+        if notes.iter().any(|note| note.served.at >= sender.accepted_at) {
+            return Ok(true);
         }
-        let mut accepted_by_store = None;
-        if sender.accepted.elapsed() > STORE_CLOCK_SLACK {
-            let now = self.store_time().await?;
-            accepted_by_store = Some(now + STORE_CLOCK_SLACK - sender.accepted.elapsed());
+        if notes.is_empty() || sender.accepted.elapsed() <= STORE_CLOCK_SLACK {
+            return Ok(false);
         }
-        notes.retain(|note| {
-            is_later_by_nodes(note) || accepted_by_store.is_some_and(|at| note.stored_at >= at)
-        });
-        Ok(notes)
+        let now = self.store_time().await?;
+        let accepted_by_store = now + STORE_CLOCK_SLACK - sender.accepted.elapsed();
+        Ok(notes.iter().any(|note| note.stored_at >= accepted_by_store))
     }
 }
 
 impl Served {
-    fn now(sender: Option<Sender>, found: Option<&Entry>) -> Served {
-        Served {
-            at: SystemTime::now(),
-            connection: sender.map(|sender| sender.connection),
-            found: found.map(|entry| (entry.folder, entry.label.version)),
-        }
+    fn now(sender: Option<Sender>) -> Served {
+        Served { at: SystemTime::now(), connection: sender.map(|sender| sender.connection) }
     }
-}
-
-fn found_by_both(one: Found, other: Found) -> Found {
-    one.zip(other).filter(|(one, other)| one.0 == other.0).map(|(one, other)| one.min(other))
 }
 
 fn request_hash(id: RecordingId, name: Option<&str>, wish: Wish<'_>) -> ChunkHash {

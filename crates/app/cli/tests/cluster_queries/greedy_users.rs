@@ -179,6 +179,31 @@ async fn nor_does_one_that_names_no_claim() {
     delete(&site.through_as(0, &secret), &path).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_one_shared_by_a_late_copy_whose_repeat_found_no_recording_to_read() {
+    let site =
+        Site::with_settings(1, |settings| settings.limits.client_timeout_seconds = 86_400).await;
+    let (secret, run) = (site.token_for("ann").await.secret, echo_of_noise(1, 3));
+    let (ann, url) = (site.through_as(0, &secret), &site.settings_for(0).nodes[0]);
+    // Ann has never read it, so that the node remembers no right of hers.
+    let id = upload(&site.client, &run, "day").await.unwrap();
+    site.client.delete_recording(id).await.unwrap();
+    let connect = || trusting(&site).pool_idle_timeout(None).build().unwrap();
+    let share = async |connection: &reqwest::Client| {
+        let request = connection.put(format!("{url}/v1/recordings/{id}/readers"));
+        let request = request.bearer_auth(&secret).body(r#"{"readers": ["everyone"]}"#);
+        request.send().await.unwrap().status()
+    };
+    let slow_path = connect();
+    let opening = slow_path.get(format!("{url}/v1/recordings")).bearer_auth(&secret);
+    opening.send().await.unwrap().bytes().await.unwrap();
+    assert_eq!(share(&connect()).await, StatusCode::NOT_FOUND);
+    upload(&ann, &run, "day").await.unwrap();
+
+    assert_eq!(share(&slow_path).await, StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(share(&connect()).await, StatusCode::OK);
+}
+
 async fn delete(client: &Client, path: &str) -> Result<(), Error> {
     client.exchange(|node| node.request(Method::DELETE, path), |it| it.bytes()).await.map(drop)
 }

@@ -11,7 +11,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use tokio::runtime::Runtime;
 
-use crate::fixture::{Fixture, Sample, hold, user};
+use crate::fixture::{Fixture, Sample, hold, named, user};
 use crate::hesitant::CLOCK_ERROR;
 use crate::races::take_step;
 
@@ -89,6 +89,25 @@ async fn nor_does_it_take_a_claim_whose_hold_has_refused_the_repeat() {
         late.await;
         assert_eq!(catalog.list().await.unwrap(), [released], "after {steps} steps");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_act_for_a_newer_request_that_was_refused() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (sample, other, ada) = (Sample::new(1), Sample::new(2), user("ada"));
+    let rename = async |choice| catalog.change_label(sample.id, choice, &ada, &named("new")).await;
+    let late = connect(None);
+    sample.upload(catalog).await.unwrap();
+    rename(connect(None)).await.unwrap();
+    catalog.delete(sample.id, connect(None), &ada).await.unwrap();
+    let newer = sample.upload(catalog).await.unwrap();
+
+    other.claim(catalog, "ada", "new").await.unwrap();
+    assert!(matches!(rename(connect(None)).await, Err(Error::NameTaken(_))));
+    catalog.delete(other.id, None, &ada).await.unwrap();
+    let outcome = rename(late).await;
+    assert!(matches!(outcome, Err(Error::MayBeLate)), "{outcome:?}");
+    assert_eq!(catalog.list().await.unwrap(), [newer]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::HttpBody;
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use contrail_api::{ApiError, ErrorCode, IDEMPOTENCY_KEY};
+use contrail_api::{ApiError, ClaimChoice, ErrorCode, IDEMPOTENCY_KEY};
 use contrail_settings::Secret;
 use tokio::time::sleep;
 
-use super::audit::PendingEntry;
+use super::audit::{PendingEntry, READERS_PATTERN};
 use super::queries::parse_id;
 use super::recordings::parse;
 use super::server::Connection;
@@ -90,6 +90,7 @@ pub(super) async fn admit(
     let is_deletion =
         request.method() == Method::DELETE && pattern_of(&request) == "/v1/recordings/{id}";
     let guarded = subject.filter(|_| !is_deletion);
+    let is_unnamed_change = is_unnamed_change(&request);
     request.extensions_mut().insert(token.clone());
     request.extensions_mut().insert(allowance.clone());
     request.extensions_mut().insert(entry.note.clone());
@@ -107,11 +108,19 @@ pub(super) async fn admit(
     };
     let mut withdrawn =
         Box::pin(until_withdrawn(service.clone(), secret, guarded, connection.clone()));
-    let response = tokio::select! {
-        response = handle => response.into_response(),
-        refusal = &mut withdrawn => refusal.into_response(),
-        () = sleep(HANDLER_TIMEOUT) => unavailable("the request took too long").into_response(),
+    let mut outcome = tokio::select! {
+        outcome = handle => outcome,
+        refusal = &mut withdrawn => Err(refusal),
+        () = sleep(HANDLER_TIMEOUT) => Err(unavailable("the request took too long")),
     };
+    // Its sender takes this for the answer, while an earlier copy may still be on its way.
+    if is_unnamed_change
+        && let (Err(refusal), Some(Subject::Recording(id))) = (&outcome, subject)
+        && !matches!(refusal.code, ErrorCode::Busy | ErrorCode::Unavailable)
+    {
+        outcome = service.note_refusal(&token, id, connection.sender).await.and(outcome);
+    }
+    let response = outcome.into_response();
     entry.finish(response.status()).await;
     let (client_timeout, is_success) = (allowance.client_timeout, response.status().is_success());
     let (response, delivery) = delivery::hold_until_sent(response, (slot, allowance));
@@ -137,6 +146,13 @@ fn subject_of(request: &Request) -> Result<Option<Subject>, ApiError> {
     } else {
         None
     })
+}
+
+/// Whether it would change whichever claim fits when it arrives.
+fn is_unnamed_change(request: &Request) -> bool {
+    !request.method().is_safe()
+        && matches!(pattern_of(request), "/v1/recordings/{id}" | READERS_PATTERN)
+        && Query::<ClaimChoice>::try_from_uri(request.uri()).is_ok_and(|it| it.claim.is_none())
 }
 
 pub(super) fn pattern_of(request: &Request) -> &str {

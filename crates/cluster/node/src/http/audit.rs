@@ -20,7 +20,7 @@ use crate::service::Service;
 /// They show nothing of any recording, and are asked every few seconds.
 const UNAUDITED_PATHS: [&str; 3] = ["/metrics", "/v1/cluster", "/v1/cluster/load"];
 /// Its handler lets a user who is over the budget only take rights away.
-const READERS_PATTERN: &str = "/v1/recordings/{id}/readers";
+pub(super) const READERS_PATTERN: &str = "/v1/recordings/{id}/readers";
 const USUAL_METHODS: [Method; 5] =
     [Method::GET, Method::POST, Method::PUT, Method::PATCH, Method::DELETE];
 /// Stands where the client went away before its response, as in the logs of nginx.
