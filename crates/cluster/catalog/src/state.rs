@@ -106,6 +106,7 @@ pub(crate) struct Folder {
     #[serde(default)]
     pub(crate) has_grown: bool,
     /// Whether the upload was resumed, and so has chunks that may have been damaged meanwhile.
+    /// A recorder never resumes one.
     #[serde(default)]
     pub(crate) has_old_chunks: bool,
     /// Unset in the folders of version 0.1.0: see [`Catalog::mend_date`].

@@ -5,8 +5,8 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use contrail_recording::{Chunk, ChunkHash, ChunkSet, Manifest, RecordingId};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutPayload};
 use tokio::sync::Semaphore;
 
 use crate::growing::OtherManifests;
@@ -14,7 +14,7 @@ use crate::quota::weight;
 use crate::space::Purpose;
 use crate::state::{Folder, Seen, Stage, absent, encode, length_key, name_key, put};
 use crate::turns::{Turn, USUAL_MANIFEST_BYTES_MAX};
-use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId};
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId, layout};
 
 const OPEN_UPLOADS_PER_USER_MAX: usize = 256;
 /// A try is lost only to another addition of the same user, so this many at once all get an answer.
@@ -61,9 +61,15 @@ impl Catalog {
         {
             return Ok(entry.folder);
         }
+        // Such an upload is never resumed, so each try that failed at its label would leave one open.
+        if recording.is_none() {
+            self.store.put(&layout::WRITE_PROBE.into(), PutPayload::new()).await?;
+        }
         let (upload, folder) = (UploadId::random(), Folder::new(recording, label));
         for _ in 0..BEGIN_ATTEMPTS_MAX {
-            if let Some(upload) = self.resume_or_register(user, upload, &folder).await? {
+            if let Some((upload, label)) = self.resume_or_register(user, upload, &folder).await? {
+                // So that a rebuild gives the folder back to its owner, however little it has by then.
+                self.store.put(&upload.label(), encode(&label).into()).await?;
                 return Ok(upload);
             }
         }
@@ -76,7 +82,7 @@ impl Catalog {
         user: &User,
         upload: UploadId,
         new: &Folder,
-    ) -> Result<Option<UploadId>, Error> {
+    ) -> Result<Option<(UploadId, Label)>, Error> {
         let (recording, label) = (new.recording, &new.label);
         let holdings = self.holdings(user).await?;
         let mut own = holdings.folders.clone();
@@ -90,15 +96,15 @@ impl Catalog {
         };
         // The try before may have worked, though etcd said otherwise.
         let found = open.iter().find(|(name, folder)| *name == upload || resumes(&folder.value));
-        if let Some((name, _)) = found {
-            return Ok(Some(*name));
+        if let Some((name, folder)) = found {
+            return Ok(Some((*name, folder.value.label.clone())));
         }
         if open.len() >= OPEN_UPLOADS_PER_USER_MAX {
             return Err(Error::TooManyUploads(open.len()));
         }
         let room = self.check_weight(user, &holdings, weight(label))?;
         self.check_room_for_tombstone(user, &own).await?;
-        Ok(self.register(upload, new, room).await?.then_some(upload))
+        Ok(self.register(upload, new, room).await?.then(|| (upload, label.clone())))
     }
 
     /// Chunks that need not be sent again. Of a very large upload, these are only the first.
@@ -246,7 +252,17 @@ impl Catalog {
                 Some(expected) if expected != contents.id => {
                     return Err(Error::OtherRecording { upload, expected, actual: contents.id });
                 }
-                Some(_) => self.complete(upload, user, &own, contents).await?,
+                Some(_) => match self.complete(upload, user, &own, contents).await {
+                    // Unless somebody is uploading a copy, this is the recorder's repeat.
+                    Err(Error::Incomplete { example: chunk, .. })
+                        if own.value.has_grown
+                            && own.value.ends_at(contents.id)
+                            && !own.value.has_old_chunks =>
+                    {
+                        return Err(Error::DamagedRun { upload, chunk });
+                    }
+                    outcome => outcome?,
+                },
                 None if contents.manifest.prefix().is_some() => {
                     self.grow(upload, &own, contents).await?
                 }
@@ -313,7 +329,6 @@ impl Catalog {
                 return self.merge_into(twin, user, (upload, own), contents).await;
             }
             has_old_chunks |= !self.manifests_in(upload).await?.is_empty();
-            self.mend_runs_of_same_name(upload, label, contents).await?;
             self.store.put(&upload.label(), encode(label).into()).await?;
         }
         if saved.is_none() {
@@ -322,6 +337,9 @@ impl Catalog {
         if has_old_chunks {
             self.check_listed(upload, contents).await?;
             self.finish_check(upload, upload, contents).await?;
+        }
+        if !own.value.has_grown {
+            self.mend_runs(upload, &label.owner, contents).await?;
         }
         let others = self.other_manifests(upload, &own.value, contents).await?;
         let lost_chunk = match self.seal(upload, contents, &others).await {
@@ -358,19 +376,16 @@ impl Catalog {
 
     /// A copy of one length of a run becomes a claim of its own. But the run's other lengths can be
     /// read only from the run's folder, so that is mended too.
-    async fn mend_runs_of_same_name(
+    async fn mend_runs(
         &self,
-        upload: UploadId,
-        label: &Label,
+        copy: UploadId,
+        owner: &str,
         contents: &Contents,
     ) -> Result<(), Error> {
         for (entry, folder) in self.claims(contents.id).await? {
-            if folder.value.has_grown
-                && entry.label.owner == label.owner
-                && entry.requested_name() == label.name
-            {
-                self.check_listed(upload, contents).await?;
-                self.finish_check(upload, entry.folder, contents).await?;
+            if folder.value.has_grown && entry.label.owner == owner && entry.folder != copy {
+                self.check_listed(copy, contents).await?;
+                self.finish_check(copy, entry.folder, contents).await?;
             }
         }
         Ok(())
@@ -407,6 +422,8 @@ impl Catalog {
             Err(Error::UnknownUpload(_)) => return Ok(None),
             outcome => outcome?,
         }
+        self.mend_runs(saved, &entry.label.owner, contents).await?;
+        self.forget_checks(saved).await?;
         if self.renew(saved).await?.is_none() || !self.doom_unacknowledged(upload, own).await? {
             return Ok(None);
         }

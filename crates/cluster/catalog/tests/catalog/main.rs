@@ -137,7 +137,7 @@ async fn an_idle_upload_is_removed_and_a_slow_one_is_not() {
         assert_eq!(catalog.clean(2).await.unwrap().problems, [""; 0]);
     }
     assert!(matches!(idle.finish(catalog, abandoned).await, Err(Error::UnknownUpload(_))));
-    assert_eq!(fixture.objects().await.len(), slow.chunks.len());
+    assert_eq!(fixture.objects().await.len(), slow.chunks.len() + 1, "with its label");
 
     // A node that was paused in the middle of a write carries it out now.
     let late = format!("recordings/{abandoned}/{}", idle.chunks[0].0.name());

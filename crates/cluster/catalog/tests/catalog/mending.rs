@@ -179,6 +179,24 @@ async fn no_length_is_acknowledged_until_a_chunk_that_was_sound_before_is_mended
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_mends_its_run_each_time_whatever_its_labels_and_name() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let (catalog, copy, ada) = (&fixture.catalog, &lengths[0], user("ada"));
+    let run = copy.begin_run(catalog).await;
+    extend(catalog, run, &lengths[..2]).await.unwrap();
+    let mut tagged = named("run");
+    tagged.tags.insert("kind".into(), Some("copy".into()));
+    let path = copy.first_chunk_in(run);
+    // A new claim, the same again, one that is merged into that, and one under another name.
+    for label in [named("run"), named("run"), tagged, named("other")] {
+        fixture.store.delete(&path).await.unwrap();
+        let upload = catalog.begin(&ada, &label, Some(copy.id)).await.unwrap();
+        copy.send(catalog, upload).await.unwrap();
+        assert!(fixture.store.head(&path).await.is_ok(), "{label:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_end_of_a_run_is_kept_though_an_earlier_chunk_is_lost_or_cut_short() {
     let (mut fixture, mut lengths) = (Fixture::start().await, Sample::lengths(0, 2));
     // Without the last checkpoint's length, the end adds chunks of its own.
@@ -198,10 +216,15 @@ async fn the_end_of_a_run_is_kept_though_an_earlier_chunk_is_lost_or_cut_short()
         assert!(matches!(end.finish(catalog, upload).await, Err(Error::Incomplete { .. })));
         assert_eq!(catalog.list().await.unwrap()[0].length.id, first.id);
 
-        let outcome = extend(catalog, upload, &lengths).await;
-        let is_told = matches!(outcome, Err(Error::DamagedRun { chunk, .. }) if chunk == *hash);
-        assert!(is_told, "{outcome:?}");
-        end.finish(catalog, upload).await.unwrap_err();
+        for outcome in [extend(catalog, upload, &lengths).await, end.finish(catalog, upload).await]
+        {
+            let is_told = matches!(outcome, Err(Error::DamagedRun { chunk, .. }) if chunk == *hash);
+            assert!(is_told, "{outcome:?}");
+        }
+        // Whoever uploads a copy has the chunk, and is asked for it.
+        assert_eq!(catalog.begin(&user("ada"), &named("run"), Some(end.id)).await.unwrap(), upload);
+        catalog.received(upload, &user("ada")).await.unwrap();
+        assert!(matches!(end.finish(catalog, upload).await, Err(Error::Incomplete { .. })));
         first.upload(catalog).await.unwrap();
         end.assert_whole(catalog).await;
         end.finish(catalog, upload).await.unwrap();

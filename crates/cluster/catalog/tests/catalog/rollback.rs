@@ -48,6 +48,24 @@ async fn a_rebuild_keeps_a_run_that_was_uploaded_again_meanwhile() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_has_no_length_yet_keeps_its_owner_and_name() {
+    let mut fixture = Fixture::start().await;
+    let first = &Sample::lengths(0, 1)[0];
+    for has_chunks in [true, false] {
+        fixture.reset().await;
+        let catalog = &fixture.catalog;
+        let upload = catalog.begin(&user("ada"), &named("run"), None).await.unwrap();
+        if has_chunks {
+            first.send_chunks(catalog, upload).await;
+        }
+        fixture.restore(Vec::new()).await;
+        catalog.rebuild().await.unwrap();
+        let label = first.send(catalog, upload).await.unwrap().label;
+        assert_eq!((&*label.owner, &*label.name), ("ada", "run"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn lengths_that_one_rebuild_did_not_enter_are_entered_by_the_next() {
     let fixture = Fixture::start().await;
     let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 3));
