@@ -4,7 +4,7 @@
 
 **Cause.** Ended sessions counted towards the 16, and the oldest of all went first.
 
-**Fix.** They are counted apart. They are not forgotten first, since their entries stop a revoked token's work, and keep a late write from bringing it back.
+**Fix.** They are counted apart. They are not forgotten first, since an entry keeps a late write from bringing its token back. See also [S408](s408-sign-ons-outrun-a-revocation.md).
 
 **Test.** `sessions_that_have_ended_push_out_no_live_one_and_do_not_pile_up`.
 

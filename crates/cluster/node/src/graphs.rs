@@ -75,8 +75,9 @@ async fn repeat_while_busy<F: Future<Output = Result<(), ApiError>>>(
     attempts_max: usize,
     attempt: impl Fn() -> F,
 ) {
+    let began = crate::queries::unix_milliseconds();
     for _ in 0..attempts_max {
-        if node.tokens.stops_work(&token.id).await == Ok(true) {
+        if node.tokens.stops_work(&token.id, &token.user, began).await == Ok(true) {
             return;
         }
         let Err(error) = attempt().await else { return };

@@ -34,7 +34,7 @@ const UNKNOWN_TOKEN_PAUSE: Duration = Duration::from_millis(50);
 const FIRST_ADMINISTRATOR: &str = "administrator";
 const DEFAULT_VALID_SECONDS: u32 = 90 * 86_400;
 /// Signing on once more ends a user's oldest session, which bounds the table. Those that are
-/// revoked or signed out are counted apart, up to as many again.
+/// signed out are counted apart, up to as many again.
 const SESSIONS_PER_USER_MAX: usize = 16;
 /// Beyond this many, the tokens that expired first are forgotten. Going by a count, and not by an age,
 /// keeps a clock that has jumped ahead from deleting valid ones in any but a very large table.
@@ -67,6 +67,9 @@ struct Entry {
     /// Its user revoked it by signing out, which leaves their queries running.
     #[serde(default)]
     is_signed_out: bool,
+    /// When an administrator last revoked it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    revoked_unix_milliseconds: Option<u64>,
 }
 
 impl Tokens {
@@ -121,16 +124,19 @@ impl Tokens {
         }
         check_name(&user)?;
         self.bind(&user, &subject).await?;
-        let mut sessions = self.list().await?;
-        sessions.retain(|token| token.signed_on && token.user == user);
-        sessions.sort_by_key(|token| token.expires_unix_seconds);
-        let (revoked, others) = sessions.into_iter().partition(|token| token.revoked);
-        let surplus = |sessions: Vec<Token>| {
+        let copy = self.copy_as_of(Instant::now()).await?;
+        // No user can push out a revocation, which may still have work to stop.
+        let is_session = |entry: &&Entry| entry.token.signed_on && !entry.stops_work();
+        let mut sessions = Vec::from_iter(copy.entries_of(&user).filter(is_session));
+        sessions.sort_by_key(|entry| (entry.token.expires_unix_seconds, &entry.token.id));
+        let (signed_out, others) = sessions.into_iter().partition(|entry| entry.is_signed_out);
+        let surplus = |sessions: Vec<&Entry>| {
             let count = sessions.len().saturating_sub(SESSIONS_PER_USER_MAX - 1);
             // etcd bounds a transaction's size.
-            sessions.into_iter().take(count.min(SESSIONS_PER_USER_MAX)).map(|old| old.id)
+            let oldest = sessions.iter().take(count.min(SESSIONS_PER_USER_MAX));
+            Vec::from_iter(oldest.map(|old| old.token.id.clone()))
         };
-        let ends = surplus(revoked).chain(surplus(others)).collect();
+        let ends = surplus(signed_out).into_iter().chain(surplus(others)).collect();
         let token = Token { user, administrator, groups, signed_on: true, ..Token::default() };
         self.create(token, session_seconds, ends).await
     }
@@ -181,19 +187,35 @@ impl Tokens {
         Ok(tokens)
     }
 
-    /// Whether the queries and links that this token started must end.
-    pub(crate) async fn stops_work(&self, id: &str) -> Result<bool, ApiError> {
+    /// Whether work that `user` began with this token must end. A token that has been forgotten
+    /// cannot be revoked, so then any of the user's that is revoked meanwhile stands for it.
+    pub(crate) async fn stops_work(
+        &self,
+        id: &str,
+        user: &str,
+        began_unix_milliseconds: u64,
+    ) -> Result<bool, ApiError> {
         let copy = match self.copy().filter(|copy| copy.true_at.elapsed() < TRUST_FOR) {
             Some(copy) => copy,
             None => self.copy_as_of(Instant::now()).await?,
         };
-        Ok(copy.by_id.get(id).is_some_and(|entry| entry.token.revoked && !entry.is_signed_out))
+        let is_later =
+            |entry: &Entry| entry.revoked_unix_milliseconds >= Some(began_unix_milliseconds);
+        Ok(copy
+            .by_id
+            .get(id)
+            .map_or_else(|| copy.entries_of(user).any(is_later), Entry::stops_work))
     }
 
     pub(crate) async fn revoke(&self, id: &str) -> Result<Token, ApiError> {
         let copy = self.copy_as_of(Instant::now()).await?;
         let entry = copy.by_id.get(id).ok_or_else(|| unknown(id))?.clone();
-        self.withdraw(Entry { is_signed_out: false, ..entry }, Vec::new()).await
+        let revoked_unix_milliseconds = Some(unix_milliseconds());
+        self.withdraw(
+            Entry { is_signed_out: false, revoked_unix_milliseconds, ..entry },
+            Vec::new(),
+        )
+        .await
     }
 
     /// Changes nothing of a token that has been revoked, be it meanwhile.
@@ -273,7 +295,17 @@ impl Tokens {
 impl Entry {
     fn new(hash: String, token: Token) -> Entry {
         let token = Token { id: hash[..ID_LENGTH].into(), ..token };
-        Entry { hash, token, is_signed_out: false }
+        Entry { hash, token, is_signed_out: false, revoked_unix_milliseconds: None }
+    }
+
+    fn stops_work(&self) -> bool {
+        self.token.revoked && !self.is_signed_out
+    }
+}
+
+impl TableCopy {
+    fn entries_of(&self, user: &str) -> impl Iterator<Item = &Entry> {
+        self.by_id.values().filter(move |entry| entry.token.user == user)
     }
 }
 
@@ -328,6 +360,17 @@ mod tests {
             .unwrap()
     }
 
+    async fn session_of_ann(tokens: &Tokens, session_seconds: u64) -> IssuedToken {
+        let identity = Identity {
+            user: "ann".into(),
+            subject: Subject { issuer: "issuer".into(), sub: "1".into() },
+            groups: Vec::new(),
+            administrator: false,
+            session_seconds,
+        };
+        tokens.begin_session(identity).await.unwrap()
+    }
+
     #[tokio::test(flavor = "multi_thread")]
     async fn expired_tokens_are_forgotten_beyond_a_number_and_no_others() {
         let (_cluster, tokens) = &start().await;
@@ -344,7 +387,7 @@ mod tests {
         issue(tokens, 86_400).await;
         assert_eq!(tokens.list().await.unwrap().len(), EXPIRED_KEPT_MAX + 4);
         tokens.check(&Secret::new(valid.secret)).await.unwrap();
-        assert!(tokens.stops_work(&revoked.token.id).await.unwrap());
+        assert!(tokens.stops_work(&revoked.token.id, "ann", 0).await.unwrap());
     }
 
     #[tokio::test(flavor = "multi_thread")]
@@ -354,10 +397,10 @@ mod tests {
         tokens.sign_out(&signed_out.token.id).await.unwrap();
         for IssuedToken { token, secret } in [expired, signed_out] {
             tokens.check(&Secret::new(secret)).await.unwrap_err();
-            assert!(!tokens.stops_work(&token.id).await.unwrap());
+            assert!(!tokens.stops_work(&token.id, "ann", 0).await.unwrap());
             tokens.revoke(&token.id).await.unwrap();
             tokens.sign_out(&token.id).await.unwrap();
-            assert!(tokens.stops_work(&token.id).await.unwrap());
+            assert!(tokens.stops_work(&token.id, "ann", 0).await.unwrap());
         }
     }
 
@@ -380,7 +423,7 @@ mod tests {
             elsewhere.revoke(&id).await.unwrap();
             sign_out.await;
             tokens.list().await.unwrap();
-            assert!(tokens.stops_work(&id).await.unwrap(), "after {steps} steps");
+            assert!(tokens.stops_work(&id, "ann", 0).await.unwrap(), "after {steps} steps");
             if has_ended {
                 break;
             }
@@ -402,16 +445,7 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn sessions_that_have_ended_push_out_no_live_one_and_do_not_pile_up() {
         let (_cluster, tokens) = &start().await;
-        let sign_on = async |session_seconds| {
-            let identity = Identity {
-                user: "ann@example.com".into(),
-                subject: Subject { issuer: "issuer".into(), sub: "1".into() },
-                groups: Vec::new(),
-                administrator: false,
-                session_seconds,
-            };
-            tokens.begin_session(identity).await.unwrap()
-        };
+        let sign_on = async |seconds| session_of_ann(tokens, seconds).await;
         let oldest = sign_on(3600).await;
         for _ in 0..2 * SESSIONS_PER_USER_MAX {
             tokens.sign_out(&sign_on(7200).await.token.id).await.unwrap();
@@ -424,6 +458,28 @@ mod tests {
             sign_on(7200).await;
         }
         assert!(!is_listed().await);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn no_number_of_sign_ons_puts_work_beyond_a_revocation() {
+        let (_cluster, tokens) = &start().await;
+        let sign_on = async |seconds| session_of_ann(tokens, seconds).await.token.id;
+        let [revoked, forgotten] = [sign_on(60).await, sign_on(60).await];
+        tokens.revoke(&revoked).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        let began = unix_milliseconds();
+        tokens.sign_out(&forgotten).await.unwrap();
+        for _ in 0..SESSIONS_PER_USER_MAX {
+            tokens.sign_out(&sign_on(7200).await).await.unwrap();
+        }
+        let latest = sign_on(7200).await;
+        tokens.revoke(&forgotten).await.unwrap_err();
+        let is_stopped = async |id, user| tokens.stops_work(id, user, began).await.unwrap();
+        assert!(is_stopped(&revoked, "ann").await);
+        assert!(!is_stopped(&forgotten, "ann").await);
+        tokens.revoke(&latest).await.unwrap();
+        assert!(is_stopped(&forgotten, "ann").await);
+        assert!(!is_stopped(&forgotten, "bob").await);
     }
 
     #[tokio::test(flavor = "multi_thread")]

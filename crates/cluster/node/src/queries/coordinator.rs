@@ -332,11 +332,12 @@ impl Coordinator {
     /// Returns once the token that asked has been revoked, unless the query can only be done by then.
     /// It fails, since `cancelled` says that somebody asked to stop this very query.
     async fn revocation(&self) -> ApiError {
-        let Record { token, kind, repairing, .. } = &self.claim.record;
+        let Record { token, user, kind, repairing, .. } = &self.claim.record;
+        let began = self.claim.record.submitted_unix_milliseconds;
         loop {
             sleep(CLAIM_CHECK_INTERVAL).await;
             if let Some(token) = token
-                && self.queries.parts.tokens.stops_work(token).await == Ok(true)
+                && self.queries.parts.tokens.stops_work(token, user, began).await == Ok(true)
                 && !(*repairing || self.record().is_owed())
             {
                 let reason = format!("the {} was stopped, as its token was revoked", kind.name());

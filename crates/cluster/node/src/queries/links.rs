@@ -134,7 +134,8 @@ impl Queries {
         let Some(mut run) = admitted else { return Ok(()) };
         let _place = self.take_place(token, Share::UNASKED.with_size(run.share())).await?;
         let is_unwanted = async {
-            while self.parts.tokens.stops_work(&token.id).await != Ok(true)
+            let began = unix_milliseconds();
+            while self.parts.tokens.stops_work(&token.id, &token.user, began).await != Ok(true)
                 && self.query_store.recording_exists(length).await != Ok(false)
             {
                 sleep(DELETION_CHECK_INTERVAL).await;
@@ -182,9 +183,10 @@ impl Queries {
         // Those that were refused together must not return together.
         let pauses = RETRY_PAUSE_SECONDS
             .map(|seconds| Duration::from_secs_f64(seconds * rand::random_range(0.5..1.5)));
+        let began = link.submitted_unix_milliseconds;
         let attempt = || async {
             if let Some(token) = &link.token
-                && self.parts.tokens.stops_work(token).await == Ok(true)
+                && self.parts.tokens.stops_work(token, &link.user, began).await == Ok(true)
             {
                 return Ok(());
             }
