@@ -41,7 +41,9 @@ pub(crate) fn save(folder: &Path, incidents: &[Incident]) -> anyhow::Result<()> 
     check(folder, incidents.iter().map(|incident| incident.name))?;
     let path = folder.join(LEDGER_NAME);
     let note = |line: String| {
-        File::options().append(true).create(true).open(&path)?.write_all(line.as_bytes())
+        let mut ledger = File::options().append(true).create(true).open(&path)?;
+        ledger.write_all(line.as_bytes())?;
+        ledger.sync_all()
     };
     for Incident { name, story, query, answer } in incidents {
         let texts = [query.to_json() + "\n", canonical_text(answer), format!("{story}\n")];

@@ -67,17 +67,47 @@ fn a_file_that_is_replaced_keeps_its_links_and_its_permissions() {
     assert_eq!(folder.ok(appended), "first\n");
 }
 
+/// Keeps from the disk every file whose path has `$BROKEN` in it.
+const BROKEN_DISK: &str = r#"
+    #include <errno.h>
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <string.h>
+    #include <unistd.h>
+    int fsync(int file) {
+        char link[32], path[4096] = "";
+        sprintf(link, "/proc/self/fd/%d", file);
+        readlink(link, path, sizeof path - 1);
+        errno = EIO;
+        return strstr(path, getenv("BROKEN")) ? -1 : 0;
+    }"#;
+
+/// Also holds an empty folder `out`, and [`BROKEN_DISK`] as `broken.so`.
+fn with_broken_disk() -> Folder {
+    let folder = Folder::with_recording();
+    folder.write("broken.c", BROKEN_DISK);
+    folder.ok("cc -shared -fPIC broken.c -o broken.so && mkdir out");
+    folder
+}
+
 /// An empty file is an answer too, so one that a power cut could empty must not get its name.
 #[test]
 fn a_new_file_gets_its_name_only_once_it_is_on_the_disk() {
-    let folder = Folder::with_recording();
-    folder.write("broken.c", "#include <errno.h>\nint fsync(int file) { errno = EIO; return -1; }");
-    folder.ok("cc -shared -fPIC broken.c -o broken.so && mkdir out");
+    let folder = with_broken_disk();
     for command in ["query rec --spec all.json", "guest routing"] {
-        let script = format!("LD_PRELOAD=./broken.so contrail {command} --out out/new");
+        let script =
+            format!("BROKEN=/out/ LD_PRELOAD=./broken.so contrail {command} --out out/new");
         folder.fails(&script, 1, &["cannot write", "new"]);
         assert_eq!(folder.ok("ls -A out"), "");
     }
+}
+
+#[test]
+fn so_is_the_list_of_incidents_before_any_of_them() {
+    let (folder, list) = (with_broken_disk(), ".contrail-incidents");
+    let generate = "contrail generate routing --instructions 1e6 --incidents out --out run";
+    folder.fails(&format!("BROKEN={list} LD_PRELOAD=./broken.so {generate}"), 1, &[list]);
+    assert_eq!(folder.ok("ls out"), "");
 }
 
 #[test]
