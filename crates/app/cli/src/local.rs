@@ -81,8 +81,9 @@ pub(crate) struct Resources {
     /// A folder for summaries, which spare later queries a replay
     // Give it when you will ask several questions of a recording that is not linked. On SQLite at
     // 1e11 instructions, a first question about the state took 398 core-seconds and a second 34.8
-    // (one run, on a busy machine; `journal/questions.md`). Off by default; no entry records why.
-    // It leaves up to `--cache-size` on the disk, and gains a single query nothing.
+    // (one run of a development build, on a busy machine; `journal/questions.md`). Off by default;
+    // no entry records why. It leaves up to `--cache-size` on the disk, and gains a single query
+    // nothing.
     #[arg(long, env = "CONTRAIL_CACHE", value_name = "DIR|none", default_value = "none")]
     #[arg(value_parser = values::path_or_nothing())]
     cache: PathBuf,

@@ -40,7 +40,7 @@ pub(crate) struct ClusterFile {
     /// Ceph options that override ours.
     // None by default: ours keep Ceph's memory and threads modest, since hosts are shared with
     // workers. Raise `bluestore_cache_size`, for one, on hosts with memory to spare. The gain was
-    // not measured, and no journal entry covers it.
+    // not measured. `journal/bugs/l3-bad-option-replaces-disks.md` has what a wrong option did.
     #[serde(default)]
     pub ceph: BTreeMap<String, String>,
     #[serde(rename = "host")]
@@ -62,6 +62,8 @@ pub(crate) struct Host {
     /// The name by which clients reach it, if that is another, such as a load balancer's.
     pub alias: Option<String>,
     /// The network namespace in which the host's processes run.
+    // None by default, since it needs root. `cluster up --namespaces` sets it, to test partitions
+    // (`journal/fault-campaigns.md`). It gains only that, and its cost was not measured.
     pub namespace: Option<String>,
     #[serde(default)]
     pub resources: Resources,

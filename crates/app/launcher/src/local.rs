@@ -52,8 +52,8 @@ pub(crate) struct Shape {
     pub default_readers: Vec<String>,
     /// Link every upload under this policy, and follow every growing run. May be repeated.
     // Sets `Limits::link_on_upload`, which has the conditions of these figures. Give it when first
-    // answers must be quick: a followed run's outputs of a minute ago took 0.11 to 0.37 s. Off by
-    // default, since such a run takes 1.6 cores even if nobody asks (`journal/growing-runs.md`).
+    // answers must be quick: a followed run's outputs of a minute ago took 0.25 to 0.37 s. Off by
+    // default, since such a run is replayed even if nobody asks (`journal/growing-runs.md`).
     #[arg(long, value_name = "POLICY", value_parser = policy)]
     pub link_on_upload: Vec<Policy>,
 }

@@ -165,11 +165,12 @@ pub struct Limits {
     pub link_after_queries: bool,
     /// The policies under which every recording is linked as soon as it is uploaded.
     // Off by default, since each policy costs a link of every upload and the following of every
-    // growing run, whether or not anybody asks: 1.6 cores for a run of 3e12 instructions in six
-    // hours. It spares the first query its replay. On a followed run, the sources of outputs a
-    // minute old took 0.11 to 0.37 s, and those of the newest 6.1 to 10.9 s (routing, 3.9e10
-    // instructions, a busy machine; `journal/growing-runs.md`). The same queries were not measured
-    // without it. Name a policy when first answers must be quick: `table` for people.
+    // growing run, whether or not anybody asks. It spares the first query its replay: on a followed
+    // run, the sources of outputs a minute old took 0.25 to 0.37 s, and those of the newest 8.3 to
+    // 10.9 s. Following and those queries together took 1.6 cores, scaled to 3e12 instructions in
+    // six hours (routing, 3.9e10 instructions, one run of a development build on a busy machine;
+    // `journal/growing-runs.md`). The same queries were not measured without it. Name a policy when
+    // first answers must be quick: `table` for people.
     pub link_on_upload: Vec<Policy>,
     /// Nodes of different generations keep apart as those of different builds do. So raising it
     /// rehearses an upgrade.

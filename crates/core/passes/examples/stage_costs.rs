@@ -121,7 +121,7 @@ fn run_pass(
         })?;
         // Set `SPECULATE` to measure a dense guest's chain. On `learner` at 2e9 instructions it cut
         // the chain from about 6 s of CPU to 0.03 and 0.31 s (`journal/speculation.md`). Off by
-        // default, since the sweeps took 11.6 s more, which pays only on many cores.
+        // default, since the sweeps took 11.6 s more, and on 16 cores the wait was no shorter.
         if step == SUMMARIES_BEFORE_GUESSING
             && pruning.is_none()
             && std::env::var_os("SPECULATE").is_some()

@@ -20,6 +20,8 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N", default_value = "1", value_parser = count)]
     repeats: usize,
     /// Time `contrail query` on this machine, and not a cluster
+    // Give it to time the engine alone. Off by default, since users ask a cluster. It spares that
+    // cluster's start, which was not measured, and no journal entry covers it.
     #[arg(long)]
     one_machine: bool,
     #[command(flatten)]

@@ -19,6 +19,8 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N", value_parser = count)]
     cores: Option<usize>,
     /// Leave out the run on one core, which takes most of the time
+    // Give it for a shorter run on a long recording. Off by default, since the report then has no
+    // speed-up. The time saved was not measured, and no journal entry covers it.
     #[arg(long)]
     no_speed_up: bool,
 }

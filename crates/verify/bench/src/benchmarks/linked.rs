@@ -16,6 +16,8 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N", default_value = "1000", value_parser = count)]
     queries: usize,
     /// Leave out the window and all-to-all
+    // Give it for a shorter run when only narrow queries matter. Off by default, since the report
+    // then lacks those two. The time saved was not measured, and no journal entry covers it.
     #[arg(long)]
     narrow_only: bool,
     #[command(flatten)]

@@ -30,6 +30,8 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N", default_value = "20", value_parser = positive, default_value_if("burst", "true", "50"))]
     rate: f64,
     /// The design case: 50 queries in a minute. With `--rate 1e6` they come at once
+    // Give it to time a burst, as `journal/real-machines.md` did. Off by default, since the main
+    // job is a steady load. It chooses a load, so there is no gain to measure.
     #[arg(long)]
     burst: bool,
     /// How many recordings to generate, of each guest in turn [default: one of each]
@@ -42,9 +44,14 @@ pub(crate) struct Options {
     #[arg(long, value_name = "NAMES", value_delimiter = ',', default_values = POLICIES, value_parser = POLICIES)]
     policies: Vec<String>,
     /// Link each recording for the policies that are asked of it, before the clock starts
+    // Give it to time queries on graphs alone. Off by default, since users also ask recordings
+    // that nobody has linked. It chooses a load, so there is no gain to measure, and no journal
+    // entry covers it.
     #[arg(long)]
     linked: bool,
     /// Stop before the clock starts, with the recordings uploaded and the oracle's digests kept
+    // Give it to prepare on a small cluster what a large one will time. Off by default, since it
+    // times nothing. The time saved was not measured, and no journal entry covers it.
     #[arg(long, requires_all = ["keep", "cluster"])]
     prepare_only: bool,
     /// Kill or pause a node this often, in turn, and bring it back after half that time
