@@ -142,6 +142,72 @@ fn work_whose_files_fit_on_only_one_disk_goes_there() {
     });
 }
 
+/// The same, but no replay finds room on the five either.
+fn with_nearly_full_disks(seed: u64) -> (Cluster, Vec<NodeId>, Question) {
+    let (mut cluster, nodes, question) = with_small_disks(seed, GIB);
+    nodes[..5].iter().for_each(|&node| cluster.nearly_fill_disk(node, 1000));
+    (cluster, nodes, question)
+}
+
+/// Runs a cold query and then a link, or both at once.
+fn ask_and_link(mut cluster: Cluster, node: NodeId, question: &Question, seed: u64) -> Tally {
+    let query = admit(&mut cluster, node, question);
+    if seed % 4 < 2 {
+        cluster.await_endings(DEADLINE);
+    }
+    cluster.link(node, question, u64::MAX);
+    assert_is_linked(&mut cluster, question);
+    finish_with_answers(cluster, &[query])
+}
+
+#[test]
+fn replays_that_fit_on_only_one_disk_go_there() {
+    check(24, |seed| {
+        let (cluster, nodes, question) = with_nearly_full_disks(seed);
+        ask_and_link(cluster, nodes[seed as usize % 6], &question, seed)
+    });
+}
+
+#[test]
+fn replays_that_fit_only_on_a_slow_worker_go_there() {
+    check(24, |seed| {
+        let (mut cluster, nodes, question) = with_nearly_full_disks(seed);
+        // Each restore stands still for long enough that a replay would be taken from a slow worker.
+        cluster.pace.restore = Duration::from_millis(200);
+        cluster.strike(Fault::Slow(nodes[5], 5));
+        cluster.report_slowness(nodes[5]);
+        ask_and_link(cluster, nodes[seed as usize % 6], &question, seed)
+    });
+}
+
+#[test]
+fn work_whose_files_fit_only_on_a_slow_worker_goes_there() {
+    check(24, |seed| {
+        let (mut cluster, nodes, question) = with_small_disks(seed, GIB);
+        cluster.strike(Fault::Slow(nodes[5], 5));
+        cluster.report_slowness(nodes[5]);
+        ask_and_link(cluster, nodes[seed as usize % 6], &question, seed)
+    });
+}
+
+#[test]
+fn a_link_whose_replays_succeed_nowhere_fails_soon() {
+    check(24, |seed| {
+        let (mut cluster, nodes, question) = with_nearly_full_disks(seed);
+        match seed % 2 {
+            0 => cluster.fill_disk(nodes[5]),
+            _ => cluster.crash_writers(nodes[5]),
+        }
+        if seed / 2 % 2 == 0 {
+            cluster.report_slowness(nodes[5]);
+        }
+        cluster.link(nodes[seed as usize / 4], &question, u64::MAX);
+        assert!(cluster.run_until(Duration::from_secs(20), |cluster| !cluster.is_linking()));
+        assert!(cluster.decisions.iter().any(|(.., event)| matches!(event, Event::Failed { .. })));
+        cluster.finish(DEADLINE)
+    });
+}
+
 #[test]
 fn work_that_crashes_on_the_roomiest_worker_is_not_sent_there_for_ever() {
     check(12, |seed| {

@@ -139,7 +139,9 @@ impl Planner {
             let is_due = context.now.since(assignment.assigned_at) >= CONFIRMATION_LASTS * backoff;
             let is_stuck = match replay.phase() {
                 Phase::Waiting => is_due && capacity.idle_cores == 0,
-                _ if capacity.store != StoreAccess::Prompt => {
+                _ if capacity.store != StoreAccess::Prompt
+                    && !assignment.stays_despite(capacity.store) =>
+                {
                     stalled >= CONFIRMATION_LASTS
                         && self.workers.offers_better_access(
                             capacity.store,
@@ -191,6 +193,7 @@ impl Planner {
             let job = &self.jobs[&assignment.job];
             let is_repeated = job.dataflow.epochs_to_repeat(runner.rest).next().is_some();
             job.job.method != Method::Follow
+                && !assignment.is_last_resort
                 && !self.workers.quarantine.is_suspect(assignment.subject())
                 && (!is_repeated || runner.is_on_slow_worker)
         });

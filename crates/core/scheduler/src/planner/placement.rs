@@ -13,10 +13,10 @@ use super::{
     quarantine::Subject,
     room::{Rank, Ranks, UNWANTED},
     tiling::{Tile, TileState},
-    workers::Assignment,
+    workers::{Assignment, View},
 };
 use crate::{
-    Class, Event, JobId, Layout, Method, NodeId, Task, Work,
+    Class, Event, JobId, Layout, Method, NodeId, Task, TaskId, Work,
     job::Direction,
     peer::Context,
     tuning::{
@@ -52,6 +52,7 @@ impl Planner {
         for job in self.jobs_starved_of_room(context) {
             self.deal_next_epoch(job, &mut planned, &ranks, context);
         }
+        planned.retain(|&want| !self.deal_to_last_resort(&mut [want].into(), &ranks, context));
         while let Some(tier) = planned.front().map(|want| want.tier) {
             let count = planned.iter().take_while(|want| want.tier == tier).count();
             let mut queue: VecDeque<Want> = planned.drain(..count).collect();
@@ -182,13 +183,52 @@ impl Planner {
     /// Returns whether the tile may be replayed on one worker only. If that is busy, it waits.
     fn deal_if_suspect(&mut self, want: Want, ranks: &Ranks, context: &mut Context) -> bool {
         let work = (want.job, Subject::replay(want.span));
-        let Some(worker) = self.workers.confine(work, self.replay_appetite, context) else {
+        let worker = self.workers.confine(work, self.replay_appetite, context);
+        let Some(worker) = worker.filter(|_| self.last_resort(want).is_none()) else {
             return false;
         };
-        if self.replays_before(want, worker) < self.workers.views[&worker].capacity.cores as usize {
-            self.assign_replay(worker, &mut [want].into(), (ranks, false), context);
+        self.deal_if_free(worker, &mut [want].into(), ranks, context);
+        true
+    }
+
+    /// The same for a tile, alone in `queue`, whose failures leave it one worker to go to.
+    fn deal_to_last_resort(
+        &mut self,
+        queue: &mut VecDeque<Want>,
+        ranks: &Ranks,
+        context: &mut Context,
+    ) -> bool {
+        let Some(worker) = self.last_resort(queue[0]) else { return false };
+        if let Some(task) = self.deal_if_free(worker, queue, ranks, context) {
+            self.workers.mark_last_resort(task);
         }
         true
+    }
+
+    /// Only the failures at the tile's entry count, since the next replay may take no more of it.
+    fn last_resort(&self, Want { span, direction, .. }: Want) -> Option<NodeId> {
+        let first = match direction {
+            Direction::Forward => span.start.0,
+            Direction::Backward => span.end.0 - 1,
+        };
+        let attempts = self.failed_attempts(Span::new(first, first + 1));
+        let room = |_, view: &View| view.summary_room_left();
+        self.workers.last_resort(&attempts, self.replay_appetite, room)
+    }
+
+    fn deal_if_free(
+        &mut self,
+        worker: NodeId,
+        queue: &mut VecDeque<Want>,
+        ranks: &Ranks,
+        context: &mut Context,
+    ) -> Option<TaskId> {
+        if self.replays_before(queue[0], worker)
+            >= self.workers.views[&worker].capacity.cores as usize
+        {
+            return None;
+        }
+        self.assign_replay(worker, queue, (ranks, false), context)
     }
 
     /// Deals the one epoch that the job waits for, before all that better jobs have yet to begin.
@@ -205,7 +245,9 @@ impl Planner {
         let Some(index) = planned.iter().position(is_next) else { return };
         let tier = own.tier();
         let mut next = [Want { span, job, tier, direction, rank: 1, is_blocking: true }].into();
-        self.deal(&mut next, (false, 1), ranks, context);
+        if !self.deal_to_last_resort(&mut next, ranks, context) {
+            self.deal(&mut next, (false, 1), ranks, context);
+        }
         match next.pop_front() {
             Some(rest) => planned[index].span = rest.span,
             None => _ = planned.remove(index),
@@ -257,7 +299,7 @@ impl Planner {
             let count = if queue.len() >= 2 * cores { worker_cores } else { share };
             offered -= free;
             for _ in 0..count.min(epochs_max) {
-                if !self.assign_replay(worker, queue, (ranks, roomy.is_some()), context) {
+                if self.assign_replay(worker, queue, (ranks, roomy.is_some()), context).is_none() {
                     break;
                 }
                 epochs_max -= 1;
@@ -287,8 +329,8 @@ impl Planner {
         queue: &mut VecDeque<Want>,
         (ranks, has_room_elsewhere): (&Ranks, bool),
         context: &mut Context,
-    ) -> bool {
-        let Some(head) = queue.front() else { return false };
+    ) -> Option<TaskId> {
+        let head = queue.front()?;
         let is_in_line = self.is_in_line(worker, head.job, context);
         let room @ [_, share] = self.room_to_fill(worker, is_in_line);
         let has_joined = self.join_head(queue, share, context);
@@ -313,7 +355,7 @@ impl Planner {
         };
         let may_overfill = want.is_blocking && !may_wait;
         if !self.make_room((worker, room), bytes, kept_rank, ranks) && !may_overfill {
-            return false;
+            return None;
         }
         let mut cuts: Vec<_> = self.cuts_within(span).collect();
         cuts.sort();
@@ -327,7 +369,7 @@ impl Planner {
         self.tiling.insert(span, TileState::Replaying(id));
         (want.span, want.is_blocking) = (rest, false);
         queue.pop_front_if(|want| want.span.is_empty());
-        true
+        Some(id)
     }
 
     /// How much of the tile is replayed now, in `share` bytes. If the tile `is_joined`, so can its rest be.

@@ -7,7 +7,7 @@ use super::{
     quarantine::Subject,
     tiling::{Tile, TileState},
     verdicts::{Appetite, Attempt, Memory},
-    workers::{Assignment, Replay, State},
+    workers::{Assignment, Replay, State, View},
 };
 use crate::{
     Blob, Event, Failure, NodeId, Output, Phase, Stored, TaskError, TaskId,
@@ -60,10 +60,11 @@ impl Planner {
 
         for id in self.workers.views[&from].tasks.clone() {
             let Some(assignment) = self.workers.assignments.get(&id) else { continue };
-            let is_stranded = assignment.uses_graph && {
-                let appetite = self.jobs[&assignment.job].dataflow.appetite_of(id);
-                self.workers.offers_better_access(capacity.store, appetite, context.now)
-            };
+            let is_stranded =
+                assignment.uses_graph && !assignment.stays_despite(capacity.store) && {
+                    let appetite = self.jobs[&assignment.job].dataflow.appetite_of(id);
+                    self.workers.offers_better_access(capacity.store, appetite, context.now)
+                };
             let report = tasks.iter().find(|task| task.id == id);
             let has_ended = report.is_some_and(|task| task.outcome.is_some());
             match report {
@@ -324,11 +325,11 @@ impl Planner {
         };
         self.note_move(span, Move::Retry);
         self.failed_replays.push((span, Attempt::new(worker, &failure)));
-        let attempts = self.failed_replays.iter().filter(|(earlier, _)| earlier.overlaps(span));
-        let attempts: Vec<Attempt> = attempts.map(|&(_, attempt)| attempt).collect();
+        let attempts = self.failed_attempts(span);
+        let room = |_, view: &View| view.summary_room_left();
         let is_final =
             matches!(error, TaskError::OutOfMemory | TaskError::Failed(Failure::Recording(_)));
-        if is_final || self.workers.are_convinced(&attempts, self.replay_appetite) {
+        if is_final || self.workers.are_convinced(&attempts, self.replay_appetite, room) {
             self.failed_replays.retain(|(earlier, _)| !earlier.overlaps(span));
             for id in self.jobs_in_order() {
                 // Another length of the run may be sound, and is replayed by itself to find out.
@@ -340,6 +341,11 @@ impl Planner {
                 }
             }
         }
+    }
+
+    pub(super) fn failed_attempts(&self, span: Span) -> Vec<Attempt> {
+        let failed = self.failed_replays.iter().filter(|(failed, _)| failed.overlaps(span));
+        failed.map(|&(_, attempt)| attempt).collect()
     }
 
     /// Adds the summaries of one worker, or of all, to the tiling where they fit.

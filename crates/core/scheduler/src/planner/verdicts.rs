@@ -7,7 +7,7 @@ use std::{
 
 use super::workers::{State, View, Workers};
 use crate::{
-    Failure, NodeId,
+    Failure, NodeId, StoreAccess,
     tuning::{ATTEMPTS_MAX, LARGEST_WORKER_AWAITED, RESERVATION_GROWTH, SURVEY_LASTS, TURNS_MAX},
     units::Tick,
 };
@@ -95,10 +95,65 @@ impl Workers {
     }
 
     /// Whether work that has failed in these attempts, the latest last, is itself to blame.
+    /// `room` is what a worker's disk has left for it.
+    pub(super) fn are_convinced(
+        &self,
+        attempts: &[Attempt],
+        appetite: Appetite,
+        room: impl Fn(NodeId, &View) -> u64,
+    ) -> bool {
+        self.has_failed_enough(attempts, appetite)
+            && self.last_resort(attempts, appetite, room).is_none()
+    }
+
+    /// Where work must go, however slow or busy that worker is, if ordinary placement would fail it or never end it.
     ///
+    /// Work that finds disks too full goes to the roomiest that has not refused it, until the few roomiest of all
+    /// have. And any work leaves a worker on which it keeps failing, whose core is ever the first to be free.
+    ///
+    /// So the work ends: each turn is short, and only a full disk, once for each worker, puts off a verdict.
+    pub(super) fn last_resort(
+        &self,
+        attempts: &[Attempt],
+        appetite: Appetite,
+        room: impl Fn(NodeId, &View) -> u64,
+    ) -> Option<NodeId> {
+        let last = attempts.last()?;
+        let has_failed_enough = self.has_failed_enough(attempts, appetite);
+        let turn = attempts.iter().rev().take_while(|one| one.worker == last.worker);
+        if !has_failed_enough && turn.count() < ATTEMPTS_MAX {
+            return None;
+        }
+        let others = self.live().filter(|(worker, view)| {
+            view.capacity.store != StoreAccess::Lost
+                && !view.capacity.is_sick
+                && self.fits(appetite, view)
+                && !self.quarantine.withholds(*worker, view)
+                && *worker != last.worker
+        });
+        let full = BTreeSet::from_iter(attempts.iter().filter_map(Attempt::full_worker));
+        let refusals_with = |bytes: u64| {
+            let refusers = self.live().filter(|(worker, _)| full.contains(worker));
+            refusers.filter(|(worker, view)| room(*worker, view) >= bytes).count()
+        };
+        let open = others.clone().filter(|(worker, _)| !full.contains(worker));
+        if last.full_worker().is_some()
+            && let Some((bytes, roomiest)) =
+                open.map(|(worker, view)| (room(worker, view), worker)).max()
+            && refusals_with(bytes) < ATTEMPTS_MAX
+        {
+            return Some(roomiest);
+        }
+        let next = others.max_by_key(|(worker, view)| {
+            let is_untried = attempts.iter().all(|one| one.worker != *worker);
+            (view.capacity.is_sound(), is_untried, room(*worker, view))
+        });
+        next.filter(|_| !has_failed_enough).map(|(worker, _)| worker)
+    }
+
     /// Failures in a row on one worker are one *turn*, since they may all be that worker's one sickness. The
     /// work must fail alike in several turns, and in more if a worker that could do it has not been tried.
-    pub(super) fn are_convinced(&self, attempts: &[Attempt], appetite: Appetite) -> bool {
+    fn has_failed_enough(&self, attempts: &[Attempt], appetite: Appetite) -> bool {
         let Some(last) = attempts.last() else { return false };
         let able =
             self.live().filter(|(_, view)| view.capacity.is_sound() && self.fits(appetite, view));

@@ -97,6 +97,8 @@ pub(super) struct Assignment {
     pub(super) cpu: Duration,
     pub(super) replay: Option<Replay>,
     pub(super) uses_graph: bool,
+    /// See [`Workers::last_resort`]. It is not taken from its worker for slowness, or it would come straight back.
+    pub(super) is_last_resort: bool,
     /// As it was ordered.
     subject: Subject,
 }
@@ -245,6 +247,10 @@ impl Workers {
         self.assignments.insert(id, assignment);
     }
 
+    pub(super) fn mark_last_resort(&mut self, id: TaskId) {
+        self.assignments.get_mut(&id).expect("it is assigned").is_last_resort = true;
+    }
+
     /// Puts a replay on the account of another job.
     pub(super) fn charge(&mut self, id: TaskId, (job, rank): (JobId, u64)) {
         let assignment = self.assignments.get_mut(&id).expect("it is assigned");
@@ -349,6 +355,12 @@ impl View {
         }
     }
 
+    /// What its disk has left for the series' summaries.
+    pub(super) fn summary_room_left(&self) -> u64 {
+        let held = self.inventory.values().map(|(_, file)| file.bytes);
+        held.fold(self.capacity.room.bytes, u64::saturating_sub)
+    }
+
     pub(super) fn avoid_until(&mut self, until: Tick) {
         self.avoided_until = self.avoided_until.max(until);
     }
@@ -378,8 +390,14 @@ impl Assignment {
             cpu: Duration::ZERO,
             replay: None,
             uses_graph: false,
+            is_last_resort: false,
             subject: Subject::replay(Span::new(0, 0)),
         }
+    }
+
+    /// Whether a worker with such access to the store keeps it, though others have better.
+    pub(super) fn stays_despite(&self, access: StoreAccess) -> bool {
+        self.is_last_resort && access != StoreAccess::Lost
     }
 
     /// What it has yet to do.

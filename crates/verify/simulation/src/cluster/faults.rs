@@ -100,6 +100,11 @@ impl Cluster {
         self.unwritable = Some((id, Failure::Crashed("it cannot write".into())));
     }
 
+    /// From now on the node offers so much room for summaries, and yet every replay finds its disk full.
+    pub fn nearly_fill_disk(&mut self, id: NodeId, room_bytes: u64) {
+        self.nearly_full.insert(id, room_bytes);
+    }
+
     /// The node cannot read the store, and knows it, until the calm.
     pub fn deny_store(&mut self, id: NodeId) {
         self.storeless.push(id);

@@ -86,6 +86,8 @@ pub struct Cluster {
     frozen: Option<NodeId>,
     /// This node's disk takes no file, though it offers room. Its tasks fail in this way.
     unwritable: Option<(NodeId, contrail_scheduler::Failure)>,
+    /// Nodes that offer this much room for summaries, but can write none.
+    nearly_full: BTreeMap<NodeId, u64>,
     /// Nodes whose tasks hang if they wait for the store.
     storeless: Vec<NodeId>,
     pub(crate) next_restore_waits: Option<(NodeId, Duration)>,
@@ -240,6 +242,7 @@ impl Cluster {
             sick: None,
             frozen: None,
             unwritable: None,
+            nearly_full: BTreeMap::new(),
             storeless: Vec::new(),
             next_restore_waits: None,
             store: None,
@@ -421,7 +424,8 @@ impl Cluster {
         let is_checked =
             self.scheduled.is_multiple_of(self.nodes.len().div_ceil(NODES_CHECKED).max(1) as u64);
         let peer = &mut self.nodes.get_mut(&id)?.peer;
-        peer.set_summary_room(self.room_bytes.unwrap_or(u64::MAX));
+        let room_bytes = self.nearly_full.get(&id).copied().or(self.room_bytes);
+        peer.set_summary_room(room_bytes.unwrap_or(u64::MAX));
         let result = call(peer);
         let effects = peer.take_effects();
         if is_checked {

@@ -191,9 +191,8 @@ impl Cluster {
         }
         let bytes_each = self.factor(series) as u64;
         let held: u64 = self.nodes[&id].disk.summaries().map(|(.., file)| file.stored.bytes).sum();
-        if self.is_room_enforced
-            && self.room_bytes.is_some_and(|room| held + span.len() * bytes_each > room)
-        {
+        let passes_room = self.room_bytes.is_some_and(|room| held + span.len() * bytes_each > room);
+        if (self.is_room_enforced && passes_room) || self.nearly_full.contains_key(&id) {
             self.tally.add("fault: no room", 1);
             return Err(Failure::OverBudget("the disk is full".into()).into());
         }

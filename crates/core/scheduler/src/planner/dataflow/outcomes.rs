@@ -10,7 +10,7 @@ use crate::{
     job::Direction,
     planner::{
         verdicts::{Attempt, Memory},
-        workers::Workers,
+        workers::{View, Workers},
     },
     tuning::{LINK_FORECAST_MARGIN, LINK_SAMPLE_DIVISOR, MISSING_FILES_MAX},
 };
@@ -106,18 +106,19 @@ impl Dataflow {
             TaskError::Failed(failure) => failure.clone(),
             TaskError::Missing(_) => Failure::Unavailable("a disk keeps losing files".into()),
         };
+        let room = self.room_left();
         let (attempts, missing_files) = self.failures.entry(key).or_default();
         match error {
             TaskError::Missing(_) => *missing_files += 1,
             _ => attempts.push(Attempt::new(worker, &failure)),
         }
         let is_final = *missing_files >= MISSING_FILES_MAX
-            || workers.are_convinced(attempts, self.appetites[column]);
+            || workers.are_convinced(attempts, self.appetites[column], room);
         if is_final { Err(failure) } else { Ok(()) }
     }
 
     /// Where work goes that has found a disk too full: to the worker on which its job has the most room left,
-    /// of those that were not too full. So it fails only once the roomiest have refused it too.
+    /// of the sound ones that were not too full.
     ///
     /// It never goes straight back to where it last failed: failures in a row on one worker lead to no verdict.
     pub(super) fn roomiest_for(&self, target: Target, workers: &Workers) -> Option<NodeId> {
@@ -127,11 +128,7 @@ impl Dataflow {
         if full.is_empty() {
             return None;
         }
-        let mut kept = BTreeMap::<NodeId, u64>::new();
-        for file in self.files() {
-            let bytes = kept.entry(file.node).or_default();
-            *bytes = bytes.saturating_add(file.bytes);
-        }
+        let room = self.room_left();
         let last = attempts.last()?.worker;
         let others = workers.live().filter(|(worker, view)| {
             view.capacity.is_sound()
@@ -140,10 +137,26 @@ impl Dataflow {
                 && !full.contains(worker)
                 && *worker != last
         });
-        let roomiest = others.max_by_key(|(worker, view)| {
-            view.capacity.scratch_bytes.saturating_sub(kept.get(worker).copied().unwrap_or(0))
-        });
-        roomiest.map(|(worker, _)| worker)
+        others.max_by_key(|(worker, view)| room(*worker, view)).map(|(worker, _)| worker)
+    }
+
+    /// See [`Workers::last_resort`].
+    pub(super) fn last_resort(&self, target: Target, workers: &Workers) -> Option<NodeId> {
+        let key @ (column, ..) = self.failure_key(target)?;
+        let (attempts, _) = self.failures.get(&key)?;
+        workers.last_resort(attempts, self.appetites[column], self.room_left())
+    }
+
+    /// How much more the job may keep on a worker.
+    fn room_left(&self) -> impl Fn(NodeId, &View) -> u64 + use<> {
+        let mut kept = BTreeMap::<NodeId, u64>::new();
+        for file in self.files() {
+            let bytes = kept.entry(file.node).or_default();
+            *bytes = bytes.saturating_add(file.bytes);
+        }
+        move |worker, view| {
+            view.capacity.scratch_bytes.saturating_sub(kept.get(&worker).copied().unwrap_or(0))
+        }
     }
 
     /// `None` for copies, whose failures count for nothing.

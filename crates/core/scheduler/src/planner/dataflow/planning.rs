@@ -450,13 +450,17 @@ impl Dataflow {
         let (appetite, subject) = (self.appetites[self.column(target)], Subject::of(&work, rank));
         let worker = self.roomiest_for(target, workers).unwrap_or(worker);
         let worker = workers.confine((self.id, subject), appetite, context).unwrap_or(worker);
+        let last_resort = self.last_resort(target, workers);
         let mut memory_bytes_min = appetite.bytes_min;
         if let Work::Inspect { .. } = work {
             let guest_bytes = self.job.layout.guest_bytes.saturating_add(RESERVATION_MIN);
             memory_bytes_min = memory_bytes_min.max(guest_bytes);
         }
         let task = Task { work, memory_bytes_min };
-        let id = workers.assign(worker, (self.id, rank), task, context);
+        let id = workers.assign(last_resort.unwrap_or(worker), (self.id, rank), task, context);
+        if last_resort.is_some() {
+            workers.mark_last_resort(id);
+        }
         self.tasks.insert(id, target);
         // A slot that is filled again keeps its old file until the job ends: a task may be reading it.
         for slot in self.slots_of(target) {
