@@ -160,8 +160,13 @@ async fn a_catalog_that_is_larger_than_one_reply_of_etcd_is_still_listed() {
     let numbers = Vec::from_iter(0..2100);
     for batch in numbers.chunks(30) {
         let put = |number| TxnOp::put(format!("{prefix}{number:032x}"), padded.clone(), None);
-        let puts = Vec::from_iter(batch.iter().map(put));
-        fixture.etcd.txn(Txn::new().and_then(puts)).await.unwrap();
+        let write = || fixture.etcd.txn(Txn::new().and_then(Vec::from_iter(batch.iter().map(put))));
+        // On a busy disk, etcd can take longer over a megabyte than one call waits.
+        let mut failures = 0;
+        while let Err(error) = write().await {
+            failures += 1;
+            assert!(failures < 20, "{error}");
+        }
     }
     assert_eq!(fixture.catalog.list().await.unwrap().len(), numbers.len() + 1);
 }
