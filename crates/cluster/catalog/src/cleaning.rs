@@ -72,6 +72,10 @@ impl Catalog {
             };
             findings.note(name, outcome);
         }
+        // A backup may have brought some back for a folder that is gone.
+        for name in self.kept_folders().await? {
+            findings.note(name, self.release_kept(name).await.map(drop));
+        }
         self.remove_orphaned_derived().await?;
         self.forget_old_deleters().await?;
         if let Some(space) =

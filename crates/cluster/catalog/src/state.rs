@@ -215,6 +215,11 @@ impl Catalog {
         Ok(self.etcd.list(PINS).await?.iter().filter_map(recording).collect())
     }
 
+    pub(crate) async fn kept_folders(&self) -> Result<HashSet<UploadId>, Error> {
+        let folder = |kept: &KeyValue| kept.key_str().ok()?.rsplit('/').next()?.parse().ok();
+        Ok(self.etcd.list(KEPT).await?.iter().filter_map(folder).collect())
+    }
+
     /// The doomed folders that are kept for queries of this user.
     pub(crate) async fn kept_for(&self, user: &str) -> Result<HashSet<UploadId>, Error> {
         let kept = self.etcd.list(KEPT).await?;

@@ -3,6 +3,8 @@
 use std::time::Instant;
 
 use contrail_api::{ErrorCode, QueryState};
+use contrail_client::Client;
+use contrail_engine::Launcher;
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
 use contrail_query::{Policy, Query};
@@ -88,6 +90,17 @@ impl Bench {
         id
     }
 
+    /// A recording on which only ann has a claim, and her client.
+    async fn recording_of_ann(&self) -> (String, Client) {
+        let (recording, reader) = (self.site.record_echo(ECHOES).await, &self.site.client);
+        let (id, copy) = (recording.parse().unwrap(), InMemory::new());
+        let ann = self.site.through_as(0, &self.site.token_for("ann").await.secret);
+        reader.download(id, &copy, &|_, _| ()).await.unwrap();
+        ann.upload(&copy, "hers", &|_, _| ()).await.unwrap();
+        reader.delete_recording(id).await.unwrap();
+        (recording, ann)
+    }
+
     async fn assert_outlives_recording(&mut self, id: &str, recording: &str) {
         assert_eq!(ended(&self.site.client, id).await.state, QueryState::Done);
         self.report_space(ROOMY);
@@ -117,15 +130,34 @@ async fn an_answer_whose_end_was_sent_is_stored_though_the_store_fills_up() {
     bench.assert_outlives_recording(&id, &recording).await;
 }
 
+/// The cleaner empties the folder while etcd has lost the query, which a backup then brings back.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_outlasts_its_deleted_recording_does_not_call_that_damaged() {
+    let mut bench = Bench::start(Limits::default()).await;
+    let (recording, ann) = bench.recording_of_ann().await;
+    bench.node.stop().await;
+    let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
+    bench.node = NodeTask::with_executors(bench.settings.clone(), silent);
+    let query = bench.site.client.submit(&recording, &echo(ECHOES).0).await.unwrap().id;
+    ann.delete_recording(recording.parse().unwrap()).await.unwrap();
+
+    let store = Gateways::connect(&bench.settings.store).unwrap();
+    let objects = store.list(Some(&"recordings".into()));
+    let paths: Vec<_> = objects.map_ok(|object| object.location).try_collect().await.unwrap();
+    for path in paths {
+        store.delete(&path).await.unwrap();
+    }
+    bench.settings.data.push("empty");
+    bench.restart().await;
+    let error = ended(&bench.site.client, &query).await.error.unwrap();
+    assert_eq!(error.code, ErrorCode::UnknownRecording, "{error}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn anothers_query_keeps_no_owner_from_deleting_and_still_gets_its_answer() {
     let mut bench = Bench::start(Limits::default()).await;
-    let (recording, reader) = (bench.site.record_echo(ECHOES).await, bench.site.client.clone());
-    let (id, copy) = (recording.parse().unwrap(), InMemory::new());
-    let ann = bench.site.through_as(0, &bench.site.token_for("ann").await.secret);
-    reader.download(id, &copy, &|_, _| ()).await.unwrap();
-    ann.upload(&copy, "hers", &|_, _| ()).await.unwrap();
-    reader.delete_recording(id).await.unwrap();
+    let (recording, ann) = bench.recording_of_ann().await;
+    let (id, reader) = (recording.parse().unwrap(), bench.site.client.clone());
     let query = bench.promise_answer(&recording, NO_WRITES).await;
 
     ann.delete_recording(id).await.unwrap();

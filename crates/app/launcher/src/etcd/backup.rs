@@ -25,7 +25,9 @@ const NOT_KEPT: [&str; 5] = [
     "/contrail/store/",
 ];
 /// These belong to running queries.
-const KEPT_ALL_THE_SAME: &str = "/contrail/catalog/pins/";
+const KEPT_ALL_THE_SAME: [&str; 2] = ["/contrail/catalog/pins/", DELETED_UNDER_QUERIES];
+/// Where queries find a recording that was deleted after they began.
+const DELETED_UNDER_QUERIES: &str = "/contrail/catalog/kept/";
 /// If etcd still has one of these keys of the backup, it has not lost its data. To add the others
 /// could then bring back an ended session, or half of an expired query.
 const MUST_BE_GONE: [&str; 2] = ["/contrail/tokens/", "/contrail/queries/"];
@@ -49,12 +51,13 @@ struct Backup {
 /// Returns the number of keys, which are all from one moment.
 pub(crate) fn back_up(client: &Client, mut output: impl Write) -> Result<usize> {
     let is_kept = |pair: &Pair| {
-        let is_left_out = NOT_KEPT.iter().any(|prefix| pair.is_under(prefix));
-        !pair.is_leased && (!is_left_out || pair.is_under(KEPT_ALL_THE_SAME))
+        let is_among = |prefixes: &[&str]| prefixes.iter().any(|prefix| pair.is_under(prefix));
+        !pair.is_leased && (!is_among(&NOT_KEPT) || is_among(&KEPT_ALL_THE_SAME))
     };
     let mut pairs = client.on_any(|member| member.list(EVERYTHING))?;
     pairs.retain(is_kept);
-    pairs.sort_by_key(|pair| pair.revision);
+    // A query goes on as soon as it is restored, so its recording must be back by then.
+    pairs.sort_by_cached_key(|pair| (!pair.is_under(DELETED_UNDER_QUERIES), pair.revision));
     let id = uuid::Uuid::new_v4().to_string();
     let writes = pairs.chunk_by(|one, other| one.revision == other.revision).map(<[_]>::to_vec);
     let writes = Vec::from_iter(writes);
@@ -156,6 +159,20 @@ mod tests {
         back_up(old.etcd_client().unwrap(), &mut file).unwrap();
         restore(new.etcd_client().unwrap(), &file[..]).unwrap();
         assert_eq!(keys.map(|key| new.etcd_get(key).unwrap().unwrap()), ["new", "new", "old"]);
+    }
+
+    #[test]
+    fn what_is_kept_for_a_running_query_is_restored_before_the_query() {
+        let [old, new] = [(); 2].map(|()| TestCluster::etcd(0).unwrap());
+        let queries = (0..BATCH_KEYS_MAX).map(|n| format!("/contrail/queries/{n}"));
+        queries.for_each(|key| old.etcd_put(&key, "running").unwrap());
+        let keys = ["/contrail/catalog/kept/run/folder", "/contrail/queries/0"];
+        old.etcd_put(keys[0], "length").unwrap();
+        let (client, mut file) = (new.etcd_client().unwrap(), Vec::new());
+        back_up(old.etcd_client().unwrap(), &mut file).unwrap();
+        restore(client, &file[..]).unwrap();
+        let [kept, query] = keys.map(|key| client.on_any(|it| it.revision_of(key)).unwrap());
+        assert!((1..=query).contains(&kept), "{kept} and {query}");
     }
 
     #[test]

@@ -145,6 +145,24 @@ async fn a_deleted_run_is_kept_for_the_running_queries_of_others_and_for_nobody_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn what_a_backup_keeps_of_a_folder_that_is_gone_is_released() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    sample.upload(catalog).await.unwrap();
+    fixture.etcd.txn(Txn::new().and_then([pin(sample.id, "q", "eve")])).await.unwrap();
+    catalog.delete(sample.id, None, &user("ada")).await.unwrap();
+    let kept = async || fixture.etcd.list("/contrail/catalog/kept/").await.unwrap();
+    let backup = kept().await;
+    assert_eq!(backup.len(), 1);
+    fixture.restore(Vec::new()).await;
+    catalog.clean(0).await.unwrap();
+
+    fixture.restore(backup).await;
+    catalog.clean(0).await.unwrap();
+    assert!(kept().await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nothing_is_deleted_under_a_query_in_the_middle_of_an_upgrade() {
     let Fixture { catalog, etcd, .. } = &Fixture::start().await;
     let (sample, ada) = (Sample::new(1), user("ada"));

@@ -213,9 +213,7 @@ impl Coordinator {
             // Its user has been promised an answer, so other nodes get a try.
             Stop::Failed(error) if self.record().is_owed_another_try() => self.suffer(error).await,
             Stop::Failed(error) => {
-                // A recording that has just been deleted looks damaged to the engine.
-                let deletion = self.queries.find_deletion(&self.claim.record).await;
-                self.finish(Err(deletion.unwrap_or(error)), None).await;
+                self.finish(Err(self.unless_deleted(error).await), None).await;
             }
             Stop::TransientFailure(error) => self.suffer(error).await,
             Stop::NoMemory => {
@@ -246,6 +244,21 @@ impl Coordinator {
         let trace = queries.door.let_write(queries.save_trace(id, &record, &attempt));
         let clean_up = queries.clean_up_after_link(id, &record);
         tokio::join!(linger, leave.run_until_cancelled(trace), leave.run_until_cancelled(clean_up));
+    }
+
+    /// A deleted recording looks damaged to the engine. A link does not keep its recording, and nor
+    /// does a query between the loss of etcd and its restoration.
+    async fn unless_deleted(&self, error: ApiError) -> ApiError {
+        let record = &self.claim.record;
+        if let Some(deletion) = self.queries.find_deletion(record).await {
+            return deletion;
+        }
+        let is_gone = error.code == ErrorCode::BadRecording
+            && self.queries.query_store.recording_exists(record.recording).await == Ok(false);
+        match is_gone {
+            true => ApiError::new(ErrorCode::UnknownRecording, "the query's recording was deleted"),
+            false => error,
+        }
     }
 
     async fn produce(&self, run: Option<Run>, writer: &mut Writer) -> Result<Stop, Stop> {
