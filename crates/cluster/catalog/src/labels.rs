@@ -187,14 +187,18 @@ impl Catalog {
         Ok(Some(entry))
     }
 
-    /// `label`, with a suffix on its name if that is taken.
+    /// `label`, with a suffix on its name if that is taken. A name that was given once is taken only
+    /// by another claim's, and not by an ID that has come since.
     pub(crate) async fn with_free_name(
         &self,
         folder: UploadId,
         label: &Label,
     ) -> Result<Label, Error> {
         let mut label = label.clone();
-        while self.is_taken(&label.name).await? {
+        while match label.version {
+            0 => self.is_taken(&label.name).await?,
+            _ => self.etcd.get(&name_key(&label.name)).await?.is_some(),
+        } {
             label.name += &folder.name_suffix();
             label.version += 1;
         }

@@ -7,7 +7,7 @@ use contrail_store::ChunkCache;
 use object_store::ObjectStoreExt;
 use tokio::time::timeout;
 
-use crate::fixture::{Fixture, Sample, assert_renewed, user};
+use crate::fixture::{Fixture, Sample, assert_renewed, named, user};
 
 async fn names(catalog: &Catalog) -> Vec<String> {
     let mut names =
@@ -73,6 +73,25 @@ async fn a_name_stays_with_its_first_holder_even_through_a_rebuild() {
     }
     catalog.delete(claims[0].length.id, None, &user("ada")).await.unwrap();
     assert_eq!(Sample::new(9).claim(catalog, "bob", "monday").await.unwrap().label.name, "monday");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_stays_through_a_rebuild_though_an_id_begins_with_it() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let digits = &sample.id.to_string()[..12];
+    let claim = Sample::new(2).claim(catalog, "ada", "first").await.unwrap();
+    let before_renaming = fixture.back_up().await;
+    catalog.change_label(claim.length.id, None, &user("ada"), &named(digits)).await.unwrap();
+    sample.claim(catalog, "bob", "run").await.unwrap();
+
+    for backup in [before_renaming, Vec::new()] {
+        fixture.restore(backup).await;
+        // This enters the recording with that ID again, before the rebuild comes to the name.
+        sample.claim(catalog, "bob", "run").await.unwrap();
+        catalog.rebuild().await.unwrap();
+        assert_eq!(catalog.describe(claim.length.id).await.unwrap().label.name, digits);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
