@@ -13,4 +13,4 @@ The work still ends, since each worker puts the verdict off only once, and no ot
 
 **Cost.** Work that fits nowhere may be tried on a few more workers. Each epoch still fails about three times before it goes to the roomy worker, so a cluster with such disks is slower than that worker alone.
 
-**Limits.** A roomy worker is not awaited if it is absent, sick, without the store, or withheld on probation.
+**Limits.** A roomy worker is not awaited if it is absent, sick, without the store, or withheld on probation ([W503](w503-a-roomier-disk-that-is-away.md)).

@@ -10,4 +10,4 @@
 
 **Cost.** After a fault, work that fits nowhere can take 30 s longer to fail.
 
-**What is left.** A planner knows only the members that its jobs prefer, and a job of one task only four. A large node that has left the list before the job begins is not awaited.
+**What is left.** A planner knows only the members that its jobs prefer, and a job of one task only four. For a large node that has left the list before the job begins, see [Q500](q500-a-restart-of-the-only-large-node.md).

@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Class, Effect, EpochView, Event, Failure, Job, JobId, Member, NodeId, Preference,
     Progress, Series, TaskError, TraceEntry,
+    departures::Departure,
     message::{Body, Casualty, JobState, Request, Scope, Status},
     peer::Context,
     tuning::{
-        PLANNERS_TRIED_MAX, STANDBY_WORKERS, SUSPECT_AFTER, SUSPICION_LASTS, TRACE_ENTRIES_MAX,
+        DEPARTURE_REMEMBERED, PLANNERS_TRIED_MAX, STANDBY_WORKERS, SUSPECT_AFTER, SUSPICION_LASTS,
+        TRACE_ENTRIES_MAX,
     },
     units::Tick,
 };
@@ -48,6 +50,8 @@ pub(crate) struct Client {
     admission: Admission,
     /// The workers that it prefers, and when that list last changed.
     members: (Vec<Member>, Tick),
+    /// Those that it would prefer too, had they not left.
+    missed: Vec<Departure>,
     connection: Connection,
     /// The planners that fell silent, or whose parts could not be reached.
     abandoned: Vec<NodeId>,
@@ -94,10 +98,11 @@ impl Client {
         bytes_taken: u64,
         context: &mut Context,
     ) -> Client {
-        let members = choose_members(&job, context);
+        let members = choose_members(&job, &context.members, context);
         Client {
             connection: Connection::new(id, &job, &members, &[], context),
             members: (members, context.now),
+            missed: missed_members(&job, context),
             id,
             job,
             admission,
@@ -124,7 +129,8 @@ impl Client {
     }
 
     pub(crate) fn update_members(&mut self, context: &Context) {
-        let members = choose_members(&self.job, context);
+        let members = choose_members(&self.job, &context.members, context);
+        self.missed = missed_members(&self.job, context);
         if members != self.members.0 {
             (self.members, self.must_send) = ((members, context.now), true);
         }
@@ -151,12 +157,18 @@ impl Client {
             return;
         }
         let are_members_new = context.now.since(self.members.1) < SUSPECT_AFTER;
+        self.missed.retain(|one| context.now.since(one.at) < DEPARTURE_REMEMBERED);
         let request = Request {
             scope: self.scope(),
             id: self.id,
             job: (!self.connection.knows_job).then(|| self.job.clone()),
             members: (are_members_new || !self.connection.knows_job)
                 .then(|| self.members.0.clone()),
+            ticks_since_departure: self.missed.iter().map(|one| context.now.since(one.at)).min(),
+            is_member_away: self
+                .missed
+                .iter()
+                .any(|one| context.members.len() < one.members_before),
             admission: self.admission,
             bytes_taken: self.bytes_taken,
             abandoned: self.abandoned.clone(),
@@ -323,11 +335,14 @@ impl Connection {
 }
 
 /// A linked query of one part runs on this node, and knows a few others in case this one is sick.
-fn choose_members(job: &Job, context: &Context) -> Vec<Member> {
-    let mut members =
-        Preference::new(job.series, context.limits.cores_per_query).choose(&context.members);
+fn choose_members(job: &Job, known: &[Member], context: &Context) -> Vec<Member> {
+    let mut members = Preference::new(job.series, context.limits.cores_per_query).choose(known);
     if job.is_one_task() {
         members.truncate(STANDBY_WORKERS);
     }
     members
+}
+
+fn missed_members(job: &Job, context: &Context) -> Vec<Departure> {
+    context.departures.missed(&context.members, |known| choose_members(job, known, context))
 }

@@ -19,6 +19,7 @@
 
 pub mod bundle;
 mod client;
+mod departures;
 mod event;
 mod execute;
 mod job;

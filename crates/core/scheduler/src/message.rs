@@ -52,6 +52,10 @@ pub(crate) struct Request {
     pub(crate) job: Option<Arc<Job>>,
     /// The workers to use, the most preferred first. Left out unless they have lately changed.
     pub(crate) members: Option<Vec<Member>>,
+    /// The ticks since a member last left that would be among them.
+    pub(crate) ticks_since_departure: Option<u64>,
+    /// There are still fewer members than before such a one left.
+    pub(crate) is_member_away: bool,
     pub(crate) admission: Admission,
     /// How much of the answer, and of the trace, the client has.
     pub(crate) bytes_taken: u64,

@@ -14,6 +14,7 @@ use crate::{
     Load, Message, NodeId, Output, Position, Progress, QueryId, Series, StoreAccess, Stored,
     TaskError, TaskId, TraceEntry,
     client::Client,
+    departures::Departures,
     message::{Body, JobState, Request, Scope, Status},
     planner::Planner,
     tuning::{LOOKUP_POOL_DIVISOR, ROUNDS_PER_STEP_MAX, SUSPICION_LASTS, UNREAD_TEXT_BYTES},
@@ -85,6 +86,7 @@ pub(crate) struct Context {
     pub(crate) trace_time: Duration,
     /// Those that this node's jobs prefer, and always this node.
     pub(crate) members: Vec<Member>,
+    pub(crate) departures: Departures,
     /// The peers that were found silent, and when.
     suspects: BTreeMap<NodeId, Tick>,
     pub(crate) effects: Vec<Effect>,
@@ -122,6 +124,7 @@ impl Peer {
             now: Tick::default(),
             trace_time: Duration::ZERO,
             members: vec![Member { id, cores: limits.cores }],
+            departures: Departures::default(),
             suspects: BTreeMap::new(),
             effects: Vec::new(),
             to_self: VecDeque::new(),
@@ -161,6 +164,7 @@ impl Peer {
         let context = &mut self.context;
         context.now = context.now.after(1);
         context.suspects.retain(|_, since| context.now.since(*since) < SUSPICION_LASTS);
+        context.departures.forget_old(context.now);
         self.clients.values_mut().for_each(|client| client.tick(context));
         self.planners.values_mut().for_each(|planner| planner.tick(context));
         self.worker.tick(context);
@@ -202,7 +206,9 @@ impl Peer {
         members.retain(|member| member.id != context.id && member.cores > 0);
         members.push(Member { id: context.id, cores: context.limits.cores });
         members.sort_by_key(|member| member.id);
-        if std::mem::replace(&mut context.members, members) != context.members {
+        if members != context.members {
+            context.departures.note_change(&context.members, &members, context.now);
+            context.members = members;
             self.clients.values_mut().for_each(|client| client.update_members(context));
         }
     }
@@ -212,6 +218,7 @@ impl Peer {
     pub fn suspect(&mut self, node: NodeId) {
         if node != self.context.id {
             self.context.suspect(node);
+            self.context.departures.note_suspect(node, &self.context.members, self.context.now);
             self.clients.values_mut().for_each(|one| one.avoid(node, &mut self.context));
             self.planners.values_mut().for_each(|one| one.avoid(node, self.context.now));
         }

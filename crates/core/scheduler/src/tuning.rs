@@ -25,6 +25,8 @@ pub(crate) const TRANSFER_RETRIED_FOR: u64 = 40;
 pub(crate) const FAULTS_REMEMBERED: u64 = 600;
 /// Work that fits only on a worker that is absent waits this long for it, before it fails.
 pub(crate) const LARGEST_WORKER_AWAITED: u64 = 300;
+/// A member that has left, and that no other has replaced, counts as away for this long: time for a machine to boot.
+pub(crate) const DEPARTURE_REMEMBERED: u64 = 6000;
 /// After a task fails on a worker, others are preferred for this long.
 pub(crate) const FAILURE_BACKOFF: u64 = 10;
 /// A probe passes once its executor has answered for this long. A shorter one could slip between two faults.

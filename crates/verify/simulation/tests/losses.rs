@@ -11,7 +11,8 @@ use contrail_machine::InstructionCount;
 use contrail_query::Policy;
 use contrail_scheduler::{Event, Failure, Limits, LinkOutcome, NodeId, QueryId, TICK};
 use contrail_simulation::{
-    Cluster, Cut, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm, run_seeds, storm,
+    Cluster, Cut, Ending, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm,
+    run_seeds, storm,
 };
 use contrail_testkit::open_bug;
 
@@ -253,16 +254,136 @@ fn a_link_whose_files_fit_on_no_disk_fails_soon() {
 #[test]
 fn a_graph_is_not_too_large_because_the_only_large_node_is_away_for_a_moment() {
     check(24, |seed| {
-        let mut cluster = Cluster::new(seed);
-        let nodes = cluster.start([4 * GIB, GIB / 2, GIB / 2].map(node_of));
-        let question = question(&subject(&mut cluster, 9), seed);
-        cluster.replay_appetites.insert(question.job.series, GIB);
+        let (mut cluster, nodes, question) = before_any_query(seed, GIB);
         cluster.link(nodes[1], &question, u64::MAX);
         cluster.run_for(TICK * (seed % 4) as u32);
         cluster.strike(match seed / 4 % 2 {
             0 => Fault::Crash(nodes[0]),
             _ => Fault::Pause(nodes[0], Duration::from_secs(15)),
         });
+        assert_is_linked(&mut cluster, &question);
+        cluster.finish(DEADLINE)
+    });
+}
+
+/// The first node is the only large one, and the question's replays need `bytes`.
+fn before_any_query(seed: u64, bytes: u64) -> (Cluster, Vec<NodeId>, Question) {
+    let mut cluster = Cluster::new(seed);
+    let nodes = cluster.start([4 * GIB, GIB / 2, GIB / 2].map(node_of));
+    let question = question(&subject(&mut cluster, 9), seed);
+    cluster.replay_appetites.insert(question.job.series, bytes);
+    (cluster, nodes, question)
+}
+
+/// The same, but each small node has coordinated another query, and so knows the members.
+fn with_one_large_node(seed: u64, bytes: u64) -> (Cluster, Vec<NodeId>, Question) {
+    let (mut cluster, nodes, later) = before_any_query(seed, bytes);
+    let earlier = question(&subject(&mut cluster, 2), seed);
+    nodes[1..].iter().for_each(|&node| _ = cluster.submit(node, &earlier));
+    cluster.await_endings(DEADLINE);
+    (cluster, nodes, later)
+}
+
+fn is_over_budget(cluster: &Cluster, query: QueryId) -> bool {
+    matches!(cluster.ending(query), Some(Ending::Failed(Failure::OverBudget(_))))
+}
+
+#[test]
+fn work_that_begins_while_the_only_large_node_restarts_waits_for_it() {
+    check(48, |seed| {
+        let (mut cluster, nodes, question) = with_one_large_node(seed, GIB);
+        (cluster.pace.lease, cluster.pace.downtime) =
+            (TICK * (seed % 2 * 3) as u32, Duration::from_secs(25));
+        cluster.strike(Fault::Crash(nodes[0]));
+        cluster.run_for(TICK * (seed / 2 % 4 * 2) as u32);
+        let query = cluster.submit(nodes[2], &question);
+        cluster.link(nodes[1], &question, u64::MAX);
+        assert_is_linked(&mut cluster, &question);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn so_does_a_query_that_is_taken_over_from_that_node() {
+    check(24, |seed| {
+        let (mut cluster, nodes, question) = before_any_query(seed, GIB);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.pace.downtime = Duration::from_secs(20);
+        cluster.strike(Fault::Crash(nodes[0]));
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn so_does_work_whose_coordinator_has_never_heard_of_that_node() {
+    open_bug("W502", "over budget", || {
+        let (mut cluster, nodes, question) = before_any_query(0, GIB);
+        (cluster.pace.lease, cluster.pace.downtime) = (TICK, 100 * DEADLINE);
+        cluster.strike(Fault::Crash(nodes[0]));
+        cluster.run_for(2 * TICK);
+        let query = cluster.submit(nodes[1], &question);
+        cluster.run_for(Duration::from_secs(20));
+        assert!(!is_over_budget(&cluster, query), "it is over budget");
+    });
+}
+
+#[test]
+fn so_does_work_whose_files_fit_only_on_a_node_that_is_away() {
+    open_bug("W503", "the graph is None", || {
+        let (mut cluster, nodes, question) = with_small_disks(0, GIB);
+        cluster.strike(Fault::Pause(nodes[5], Duration::from_secs(20)));
+        cluster.link(nodes[0], &question, u64::MAX);
+        assert_is_linked(&mut cluster, &question);
+    });
+}
+
+#[test]
+fn work_that_fits_nowhere_waits_only_if_a_member_has_just_left() {
+    check(12, |seed| {
+        let (mut cluster, nodes, question) = with_one_large_node(seed, 8 * GIB);
+        if seed % 2 == 0 {
+            cluster.strike(Fault::Crash(nodes[2]));
+            cluster.run_for(Duration::from_secs(35));
+        }
+        let query = cluster.submit(nodes[1], &question);
+        cluster.link(nodes[1], &question, u64::MAX);
+        cluster.run_for(Duration::from_secs(10));
+        assert!(is_over_budget(&cluster, query));
+        assert!(matches!(cluster.graph(question.job.series), Some(LinkOutcome::TooLarge { .. })));
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn it_ends_though_members_keep_leaving_and_jobs_keep_coming() {
+    check(12, |seed| {
+        let (mut cluster, nodes, question) = with_one_large_node(seed, 8 * GIB);
+        let mut queries = Vec::new();
+        for _ in 0..20 {
+            let small = cluster.living().into_iter().find(|node| !nodes[..2].contains(node));
+            cluster.strike(Fault::Crash(small.expect("it has started again")));
+            cluster.run_for(Duration::from_secs(3));
+            queries.push(cluster.submit(nodes[1], &question));
+            cluster.run_for(Duration::from_secs(4));
+        }
+        assert!(is_over_budget(&cluster, queries[0]));
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn no_graph_is_stored_as_too_large_while_a_member_is_away() {
+    check(12, |seed| {
+        let (mut cluster, nodes, question) = with_one_large_node(seed, GIB);
+        cluster.pace.downtime = 1000 * DEADLINE;
+        cluster.strike(Fault::Crash(nodes[0]));
+        cluster.run_for(Duration::from_secs(seed % 3 * 20));
+        cluster.link(nodes[1], &question, u64::MAX);
+        assert!(cluster.run_until(Duration::from_secs(60), |cluster| !cluster.is_linking()));
+        let graph = cluster.graph(question.job.series);
+        assert!(graph.is_none(), "the graph is {graph:?}");
+        cluster.start([node_of(4 * GIB)]);
+        cluster.link(nodes[1], &question, u64::MAX);
         assert_is_linked(&mut cluster, &question);
         cluster.finish(DEADLINE)
     });

@@ -149,6 +149,7 @@ struct Subscription {
     last_request: u64,
     trace_taken: usize,
     wants_epochs: bool,
+    is_member_away: bool,
 }
 
 /// Why some instructions changed worker.
@@ -272,7 +273,7 @@ impl Planner {
             let view = self.workers.views.get_mut(node).filter(|view| view.state == State::New);
             view.into_iter().for_each(|view| view.state = State::Lost);
         }
-        let Request { trace_taken, wants_epochs, casualties, .. } = request;
+        let Request { trace_taken, wants_epochs, casualties, is_member_away, .. } = request;
         if !job.clients.contains_key(&from) {
             self.workers.inherit(casualties, context);
             job.losses.raise_to(job.job.attempt as usize + request.abandoned.len(), context.now);
@@ -283,7 +284,13 @@ impl Planner {
         let heard_at = context.now;
         job.clients.insert(
             from,
-            Subscription { heard_at, last_request: sequence, trace_taken, wants_epochs },
+            Subscription {
+                heard_at,
+                last_request: sequence,
+                trace_taken,
+                wants_epochs,
+                is_member_away,
+            },
         );
         if request.admission == Admission::Granted
             && matches!(job.phase, JobPhase::Surveying(_) | JobPhase::Asking(_))
@@ -292,7 +299,12 @@ impl Planner {
             job.is_inherited = !request.abandoned.is_empty();
         }
         if job.phase != JobPhase::Running && !request.abandoned.is_empty() {
-            self.workers.await_unknown_worker(context.now);
+            self.workers.await_unknown_worker(0);
+        }
+        // A job that has been taken over has lost its coordinator, which was a worker too.
+        if let Some(ticks) = (job.job.attempt > 0).then_some(0).or(request.ticks_since_departure) {
+            // This planner knows the size of any that left after it began. So no churn prolongs the wait.
+            self.workers.await_unknown_worker(ticks.max(context.now.since(self.started_at)));
         }
         job.must_plan |= job.dataflow.ticks_between_plans() == 1
             || request.bytes_taken > job.dataflow.bytes_delivered();
@@ -327,6 +339,7 @@ impl Planner {
             self.lose_worker(worker, "it is silent", now);
         }
         self.workers.readmit_if_none_is_left(now);
+        self.workers.unknown_awaited_ticks = self.workers.unknown_awaited_ticks.saturating_sub(1);
         self.workers.measure_largest(now);
         for job in self.jobs.values_mut() {
             job.clients.retain(|_, client| now.since(client.heard_at) < ORPHAN_LASTS);
@@ -664,13 +677,17 @@ impl Planner {
     }
 
     /// A link that does not fit in memory is not an error: that is its result. A full disk may be a
-    /// neighbour's doing, so that is no verdict on the graph.
+    /// neighbour's doing, so that is no verdict on the graph. Nor is there one while a member is away,
+    /// which may be larger.
     fn fail_job(&mut self, id: JobId, failure: Failure, is_out_of_memory: bool) {
         let job = self.jobs.get_mut(&id).expect("it is listed");
         (job.must_plan, job.must_report) = (true, true);
+        let is_verdict = is_out_of_memory
+            && job.clients.values().all(|client| !client.is_member_away)
+            && self.workers.views.values().all(|view| view.state == State::Live);
         match failure {
             Failure::OverBudget(reason)
-                if is_out_of_memory && job.job.is_link() && !job.dataflow.has_given_up() =>
+                if is_verdict && job.job.is_link() && !job.dataflow.has_given_up() =>
             {
                 job.dataflow.give_up(reason, &mut self.workers);
             }

@@ -49,7 +49,7 @@ impl Appetite {
         }
         self.too_small_bytes = self.too_small_bytes.max(memory.worker_bytes);
         // A member that has yet to report may be larger, though it is not late enough to be awaited.
-        memory.worker_bytes >= workers.largest.0
+        memory.worker_bytes >= workers.largest_bytes()
             && workers.views.values().all(|view| view.state != State::New)
     }
 }
@@ -69,7 +69,7 @@ impl Workers {
     /// Whether such work is worth trying there. If it fits nowhere, that is shown on the largest worker.
     pub(super) fn fits(&self, appetite: Appetite, view: &View) -> bool {
         let bytes = view.capacity.task_memory_bytes;
-        bytes > appetite.too_small_bytes || bytes >= self.largest.0
+        bytes > appetite.too_small_bytes || bytes >= self.largest_bytes()
     }
 
     /// Keeps `largest` up to date. A member that has not answered yet may be of any size.
@@ -85,13 +85,18 @@ impl Workers {
         }
         let absent = self.views.values().filter(|view| is_unknown(view));
         if let Some(since) = absent.map(|view| view.heard_at).max() {
-            self.await_unknown_worker(since);
+            self.await_unknown_worker(now.since(since));
         }
     }
 
-    /// A worker whose size is not known has been missing since then.
-    pub(super) fn await_unknown_worker(&mut self, since: Tick) {
-        self.largest = (u64::MAX, since);
+    /// A worker whose size is not known has been missing for so long.
+    pub(super) fn await_unknown_worker(&mut self, ticks_missing: u64) {
+        let ticks_left = LARGEST_WORKER_AWAITED.saturating_sub(ticks_missing);
+        self.unknown_awaited_ticks = self.unknown_awaited_ticks.max(ticks_left);
+    }
+
+    fn largest_bytes(&self) -> u64 {
+        if self.unknown_awaited_ticks > 0 { u64::MAX } else { self.largest.0 }
     }
 
     /// Whether work that has failed in these attempts, the latest last, is itself to blame.

@@ -29,6 +29,8 @@ pub(super) struct Workers {
     pub(super) assignments: BTreeMap<TaskId, Assignment>,
     /// The most memory that a worker has lately been able to give a task, and when.
     pub(super) largest: (u64, Tick),
+    /// For so many more ticks, a worker of unknown size may come back.
+    pub(super) unknown_awaited_ticks: u64,
     pub(super) quarantine: Quarantine,
     /// See [`Orders::coming_bytes`].
     pub(super) coming_bytes: Option<u64>,
