@@ -110,8 +110,9 @@ impl Tokens {
     pub(crate) async fn issue(&self, request: NewToken) -> Result<IssuedToken, ApiError> {
         let NewToken { user, administrator, groups, valid_seconds } = request;
         let token = Token { user, administrator, groups, ..Token::default() };
-        self.create(token, valid_seconds.unwrap_or(DEFAULT_VALID_SECONDS).into(), BTreeSet::new())
-            .await
+        let valid_seconds = valid_seconds.unwrap_or(DEFAULT_VALID_SECONDS).into();
+        let copy = self.copy_as_of(Instant::now()).await?;
+        self.create(token, valid_seconds, &copy, BTreeSet::new()).await
     }
 
     pub(crate) async fn begin_session(&self, identity: Identity) -> Result<IssuedToken, ApiError> {
@@ -138,7 +139,7 @@ impl Tokens {
         };
         let ends = surplus(signed_out).into_iter().chain(surplus(others)).collect();
         let token = Token { user, administrator, groups, signed_on: true, ..Token::default() };
-        self.create(token, session_seconds, ends).await
+        self.create(token, session_seconds, &copy, ends).await
     }
 
     /// A name stays with one person, though the provider may give the address to another. Only a
@@ -162,10 +163,12 @@ impl Tokens {
         Err(unavailable("the nodes disagree on the sign-on provider"))
     }
 
+    /// An entry that has changed since `copy` is not forgotten, since it may have been revoked.
     async fn create(
         &self,
         mut token: Token,
         valid_seconds: u64,
+        copy: &TableCopy,
         mut forgotten: BTreeSet<String>,
     ) -> Result<IssuedToken, ApiError> {
         check_name(&token.user)?;
@@ -174,15 +177,18 @@ impl Tokens {
             Some((unix_milliseconds() / 1000).saturating_add(valid_seconds));
         let entry = Entry::new(secret.hash(), token);
         let is_new = Compare::create_revision(key(&entry.token.id), CompareOp::Equal, 0);
-        forgotten.extend(long_expired(self.list().await?, unix_milliseconds() / 1000));
-        let deletions = forgotten.iter().map(|id| TxnOp::delete(key(id), None)).collect();
+        forgotten.extend(long_expired(copy.tokens(), unix_milliseconds() / 1000));
+        let delete = |id: &String| {
+            let unchanged = Compare::mod_revision(key(id), CompareOp::Less, copy.version + 1);
+            TxnOp::txn(Txn::new().when([unchanged]).and_then([TxnOp::delete(key(id), None)]))
+        };
+        let deletions = forgotten.iter().map(delete).collect();
         self.write(&entry, vec![is_new], deletions).await?;
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
     }
 
     pub(crate) async fn list(&self) -> Result<Vec<Token>, ApiError> {
-        let copy = self.copy_as_of(Instant::now()).await?;
-        let mut tokens: Vec<Token> = copy.by_id.values().map(|entry| entry.token.clone()).collect();
+        let mut tokens = self.copy_as_of(Instant::now()).await?.tokens();
         tokens.sort_by_cached_key(|token| (token.id != self.first.token.id, token.id.clone()));
         Ok(tokens)
     }
@@ -304,6 +310,10 @@ impl Entry {
 }
 
 impl TableCopy {
+    fn tokens(&self) -> Vec<Token> {
+        self.by_id.values().map(|entry| entry.token.clone()).collect()
+    }
+
     fn entries_of(&self, user: &str) -> impl Iterator<Item = &Entry> {
         self.by_id.values().filter(move |entry| entry.token.user == user)
     }
@@ -337,7 +347,7 @@ fn key(id: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::{future::poll_fn, pin::pin, task::Poll};
+    use std::{future::poll_fn, pin::Pin, pin::pin, task::Poll};
 
     use contrail_launcher::testing::TestCluster;
     use futures::future::{FusedFuture, maybe_done};
@@ -410,15 +420,8 @@ mod tests {
         let elsewhere = Tokens::new(tokens.etcd.clone(), &tokens.first.hash);
         for steps in 0.. {
             let id = issue(tokens, 86_400).await.token.id;
-            let (mut sign_out, mut steps_left) = (pin!(maybe_done(tokens.sign_out(&id))), steps);
-            let hold_up = poll_fn(|context| match steps_left {
-                0 => Poll::Ready(()),
-                _ => {
-                    steps_left -= 1;
-                    sign_out.as_mut().poll(context)
-                }
-            });
-            hold_up.await;
+            let mut sign_out = pin!(maybe_done(tokens.sign_out(&id)));
+            hold_up_after(steps, sign_out.as_mut()).await;
             let has_ended = sign_out.is_terminated();
             elsewhere.revoke(&id).await.unwrap();
             sign_out.await;
@@ -428,6 +431,40 @@ mod tests {
                 break;
             }
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn nor_does_a_sign_on_that_would_forget_the_token() {
+        let (_cluster, tokens) = &start().await;
+        let elsewhere = Tokens::new(tokens.etcd.clone(), &tokens.first.hash);
+        for _ in 0..SESSIONS_PER_USER_MAX {
+            session_of_ann(tokens, 7200).await;
+        }
+        for steps in 0.. {
+            let oldest = session_of_ann(tokens, 60).await.token.id;
+            let mut sign_on = pin!(maybe_done(session_of_ann(tokens, 7200)));
+            hold_up_after(steps, sign_on.as_mut()).await;
+            let has_ended = sign_on.is_terminated();
+            let is_revoked = elsewhere.revoke(&oldest).await.is_ok();
+            sign_on.await;
+            tokens.list().await.unwrap();
+            let is_stopped = tokens.stops_work(&oldest, "ann", u64::MAX).await.unwrap();
+            assert_eq!(is_stopped, is_revoked, "after {steps} steps");
+            if has_ended {
+                break;
+            }
+        }
+    }
+
+    async fn hold_up_after(mut steps: u32, mut work: Pin<&mut impl Future<Output = ()>>) {
+        let hold_up = poll_fn(|context| match steps {
+            0 => Poll::Ready(()),
+            _ => {
+                steps -= 1;
+                work.as_mut().poll(context)
+            }
+        });
+        hold_up.await;
     }
 
     #[tokio::test(flavor = "multi_thread")]
