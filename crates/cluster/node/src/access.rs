@@ -3,10 +3,12 @@
 //! Each claim on a recording has an owner and readers, and whoever any claim names may read it.
 //! Administrators may read everything. Once a recording is deleted, only its user may read a query.
 //! The ID alone cannot say whether it is, since anybody with a copy can upload the same run again. So a
-//! query remembers the claims that held its recording.
+//! query remembers the claims that held its recording. Its user keeps [what is saved](Access::SavedOnly)
+//! of it, and gains nothing by others' claims.
 
 use std::collections::{HashMap, HashSet, hash_map};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, SavedRecording, Token};
@@ -38,6 +40,28 @@ const CLAIM_READS_MAX: usize = 4;
 pub(crate) enum Subject {
     Recording(RecordingId),
     Query(QueryId),
+}
+
+/// How far a token that is let in may go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    Full,
+    /// The query is the token's own, but for the token this recording has been deleted.
+    SavedOnly(RecordingId),
+}
+
+/// Whether one request may read its subject's recording, as of the latest check. At first it may not.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RecordingRight(Arc<AtomicBool>);
+
+impl RecordingRight {
+    pub(crate) fn is_held(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn update(&self, access: Access) {
+        self.0.store(access == Access::Full, Ordering::Relaxed);
+    }
 }
 
 /// What never changes of a query.
@@ -131,9 +155,11 @@ impl Node {
         token: &Token,
         subject: Subject,
         patience: Duration,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Access, ApiError> {
         let origin = match subject {
-            Subject::Recording(id) => return self.grant(token, id, patience).await.map(drop),
+            Subject::Recording(id) => {
+                return self.grant(token, id, patience).await.map(|_| Access::Full);
+            }
             Subject::Query(id) => self.queries.origin(id).await?,
         };
         let id = origin.recording;
@@ -149,14 +175,14 @@ impl Node {
             {
                 Err(deleted())
             }
-            (Ok(_), _) => Ok(()),
+            (Ok(_), _) => Ok(Access::Full),
             (Err(error), is_own) => match error.code {
-                ErrorCode::UnknownRecording if is_own => Ok(()),
+                ErrorCode::UnknownRecording if is_own => Ok(Access::SavedOnly(id)),
                 ErrorCode::UnknownRecording => Err(deleted()),
                 ErrorCode::Forbidden
                     if is_own && origin.is_left_to(token, &current_folders().await?) =>
                 {
-                    Ok(())
+                    Ok(Access::SavedOnly(id))
                 }
                 _ => Err(error),
             },

@@ -28,7 +28,7 @@ use object_store::ObjectStore;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::access::Subject;
+use crate::access::{Access, RecordingRight, Subject};
 use crate::audit::AuditLog;
 use crate::http::recordings::run_facts;
 use crate::memory::MemoryPlan;
@@ -186,8 +186,8 @@ impl Service for LocalService {
         Ok(Vec::new())
     }
 
-    async fn authorize(&self, _: &Token, _: Subject, _: Duration) -> Result<(), ApiError> {
-        Ok(())
+    async fn authorize(&self, _: &Token, _: Subject, _: Duration) -> Result<Access, ApiError> {
+        Ok(Access::Full)
     }
 
     async fn cluster(&self) -> Result<ClusterView, ApiError> {
@@ -284,13 +284,14 @@ impl Service for LocalService {
         self.queries.cancel(id)
     }
 
-    async fn division(&self, id: QueryId) -> Result<Division, ApiError> {
+    async fn division(&self, id: QueryId, _: RecordingRight) -> Result<Division, ApiError> {
         self.queries.division(id).await
     }
 
     async fn results(
         &self,
         _: &Token,
+        _: RecordingRight,
         id: QueryId,
         range: SinkRange,
         memory: StreamMemory,

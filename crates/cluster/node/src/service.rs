@@ -16,7 +16,7 @@ use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
 
 use crate::Node;
-use crate::access::{FIRST_CHECK_PATIENCE, Subject};
+use crate::access::{Access, FIRST_CHECK_PATIENCE, RecordingRight, Subject};
 use crate::audit::AuditLog;
 use crate::health::HealthCondition;
 use crate::http::recordings::refusal;
@@ -38,7 +38,7 @@ pub(crate) trait Service: Send + Sync {
         token: &Token,
         subject: Subject,
         patience: Duration,
-    ) -> Result<(), ApiError>;
+    ) -> Result<Access, ApiError>;
     /// For a change that names no claim, and was refused before it reached the catalog.
     async fn note_refusal(&self, _: &Token, _: RecordingId, _: Sender) -> Result<(), ApiError> {
         Ok(())
@@ -95,11 +95,12 @@ pub(crate) trait Service: Send + Sync {
     async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError>;
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError>;
     /// It never changes, whatever becomes of the recording.
-    async fn division(&self, id: QueryId) -> Result<Division, ApiError>;
-    /// The rows of the range, and perhaps later ones. If they must be computed, `reader` pays.
+    async fn division(&self, id: QueryId, right: RecordingRight) -> Result<Division, ApiError>;
+    /// The rows of the range, and perhaps later ones. If they must be computed, `reader` pays, and needs `right`.
     async fn results(
         &self,
         reader: &Token,
+        right: RecordingRight,
         id: QueryId,
         range: SinkRange,
         memory: StreamMemory,
@@ -149,7 +150,7 @@ impl Service for Node {
         token: &Token,
         subject: Subject,
         patience: Duration,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Access, ApiError> {
         self.check_access(token, subject, patience).await
     }
 
@@ -281,18 +282,19 @@ impl Service for Node {
         self.queries.cancel(id, token).await
     }
 
-    async fn division(&self, id: QueryId) -> Result<Division, ApiError> {
-        self.queries.division(id).await
+    async fn division(&self, id: QueryId, right: RecordingRight) -> Result<Division, ApiError> {
+        self.queries.division(id, right).await
     }
 
     async fn results(
         &self,
         reader: &Token,
+        right: RecordingRight,
         id: QueryId,
         range: SinkRange,
         memory: StreamMemory,
     ) -> Result<Pieces, ApiError> {
-        Ok(Box::new(self.queries.results(reader, id, range, memory).await?))
+        Ok(Box::new(self.queries.results(reader, right, id, range, memory).await?))
     }
 }
 

@@ -5,12 +5,15 @@ use contrail_client::{Client, Method};
 use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_recording::RecordingId;
+use contrail_settings::NodeSettings;
+use contrail_store::Gateways;
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use reqwest::StatusCode;
 use serde_json::{Value, json};
 
 use crate::api::{code, get};
-use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
+use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, within_limit};
 use crate::strangers::trusting;
 
 const NAME: &str = "a-confidential-name";
@@ -88,6 +91,38 @@ async fn a_user_who_deletes_her_claim_keeps_her_answers_though_another_has_one()
     assert_eq!(submit(&bob).await, query);
     assert_eq!(listed_queries(&bob).await, [&*query]);
     assert_eq!(listed_queries(&scene.ann).await, [&*query, &*scene.query]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_is_left_to_its_user_reads_nothing_of_anothers_claim() {
+    let scene = Scene::with(|it| it.limits.answer_size = bytesize::ByteSize::mb(10)).await;
+    let (site, ann, recording) = (&scene.site, &scene.ann, scene.recording.to_string());
+    let ask = async |echoes| {
+        ended(ann, &ann.submit(&recording, &echo(echoes).0).await.unwrap().id).await.id
+    };
+    let (stored, on_demand) = (ask(700).await, ask(2100).await);
+    scene.user("bob", &[]).await.upload(&scene.copy().await, "his", &|_, _| ()).await.unwrap();
+    let secret = site.token_for("ann").await.secret;
+    let http = trusting(site).http2_initial_stream_window_size(1 << 10).build().unwrap();
+    let url = format!("{}/v1/queries/{on_demand}/results", site.settings_for(1).nodes[0]);
+    let begun =
+        http.get(url).bearer_auth(&secret).send().await.unwrap().error_for_status().unwrap();
+    ann.delete_recording(scene.recording).await.unwrap();
+
+    let ann = scene.user("ann", &[]).await;
+    for view in ["page", "picture", "events?side=input", "decisions"] {
+        let reply = get(&ann, &format!("/v1/queries/{}/{view}", scene.query)).await;
+        assert_eq!(code(reply), ErrorCode::UnknownRecording, "{view}");
+    }
+    assert_eq!(code(ann.answer(&on_demand).await.map(drop)), ErrorCode::AnswerLost);
+    assert_eq!(code(ann.ranges(&on_demand, 3).await), ErrorCode::AnswerLost);
+    assert_eq!(ann.ranges(&stored, 3).await.unwrap().len(), 3);
+    assert_answer(&ann, &stored, &echo(700).1).await;
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    store.delete(&format!("answers/{stored}/000001").into()).await.unwrap();
+    assert_eq!(code(ann.answer(&stored).await.map(drop)), ErrorCode::AnswerLost);
+    let rest = within_limit("the read that had begun", begun.text()).await;
+    assert!(rest.ok().is_none_or(|text| text.contains("answer_lost")));
 }
 
 async fn listed_queries(user: &Client) -> Vec<String> {
@@ -326,8 +361,14 @@ impl Scene {
     }
 
     async fn with_default_readers(readers: &[&str]) -> Scene {
+        let readers = Vec::from_iter(readers.iter().map(ToString::to_string));
+        Scene::with(|settings| settings.access.default_readers.clone_from(&readers)).await
+    }
+
+    async fn with(adjust: impl Fn(&mut NodeSettings)) -> Scene {
         let site = Site::with_settings(2, |settings| {
-            settings.access.default_readers = readers.iter().map(ToString::to_string).collect();
+            settings.access.default_readers.clear();
+            adjust(settings);
             settings.limits.client_timeout_seconds = 86_400;
         });
         let site = site.await;

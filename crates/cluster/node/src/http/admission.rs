@@ -11,16 +11,16 @@ use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use contrail_api::{ApiError, ClaimChoice, ErrorCode, IDEMPOTENCY_KEY};
+use contrail_api::{ApiError, ClaimChoice, ErrorCode, IDEMPOTENCY_KEY, Token};
 use contrail_settings::Secret;
 use tokio::time::sleep;
 
 use super::audit::{PendingEntry, READERS_PATTERN};
 use super::queries::parse_id;
-use super::recordings::parse;
+use super::recordings::{parse, refusal};
 use super::server::Connection;
 use super::{Shared, delivery};
-use crate::access::{FIRST_CHECK_PATIENCE, RECHECK_PATIENCE, Subject};
+use crate::access::{Access, FIRST_CHECK_PATIENCE, RECHECK_PATIENCE, RecordingRight, Subject};
 use crate::quota::Permit;
 use crate::service::Service;
 use crate::stored::unavailable;
@@ -32,19 +32,64 @@ const HANDLER_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 const RIGHTS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// All strangers share as one user, whose name no token can have.
 pub(super) const STRANGERS: &str = "all strangers";
+/// All that is left to the user of a query whose recording has been deleted. These read the recording
+/// only with a [`RecordingRight`], or for as long as the query itself runs.
+const SAVED_ONLY_PATTERNS: [&str; 6] = [
+    "/v1/queries/{id}",
+    "/v1/queries/{id}/cancel",
+    "/v1/queries/{id}/epochs",
+    "/v1/queries/{id}/ranges",
+    "/v1/queries/{id}/results",
+    "/v1/queries/{id}/trace",
+];
 
 /// What a request may use. Each request carries it as an extension.
 #[derive(Clone, Debug)]
 pub(crate) struct Allowance {
     memory: Arc<Permit>,
     pub(super) client_timeout: Duration,
+    pub(super) recording: RecordingRight,
+}
+
+/// The check of one request's access, which is repeated for as long as the request lasts.
+#[derive(Clone)]
+struct Guard {
+    subject: Subject,
+    needs_recording: bool,
+    right: RecordingRight,
+}
+
+impl Guard {
+    async fn check(
+        &self,
+        service: &dyn Service,
+        token: &Token,
+        patience: Duration,
+    ) -> Result<Access, ApiError> {
+        let access = service.authorize(token, self.subject, patience).await?;
+        self.right.update(access);
+        Ok(access)
+    }
+
+    fn require_enough(&self, access: Access) -> Result<(), ApiError> {
+        match access {
+            Access::SavedOnly(id) if self.needs_recording => {
+                Err(refusal(contrail_catalog::Error::UnknownRecording(id)))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Allowance {
     fn new(service: &dyn Service, user: &str) -> Allowance {
         let quotas = service.quotas();
         let memory = Arc::new(quotas.bodies.empty_permit(user));
-        Allowance { memory, client_timeout: quotas.client_timeout }
+        Allowance {
+            memory,
+            client_timeout: quotas.client_timeout,
+            recording: RecordingRight::default(),
+        }
     }
 
     /// For a request's body. It must not wait, since the body would pile up meanwhile.
@@ -89,7 +134,11 @@ pub(super) async fn admit(
     // Deleting takes the right to read away, yet a repeat must succeed. The catalog checks the owner.
     let is_deletion =
         request.method() == Method::DELETE && pattern_of(&request) == "/v1/recordings/{id}";
-    let guarded = subject.filter(|_| !is_deletion);
+    let guard = subject.filter(|_| !is_deletion).map(|subject| Guard {
+        subject,
+        needs_recording: !SAVED_ONLY_PATTERNS.contains(&pattern_of(&request)),
+        right: allowance.recording.clone(),
+    });
     let is_unnamed_change = is_unnamed_change(&request);
     request.extensions_mut().insert(token.clone());
     request.extensions_mut().insert(allowance.clone());
@@ -100,14 +149,14 @@ pub(super) async fn admit(
         if let Some(subject) = subject {
             entry.note.name(&*service, subject).await?;
         }
-        if let Some(subject) = guarded {
-            service.authorize(&token, subject, FIRST_CHECK_PATIENCE).await?;
+        if let Some(guard) = &guard {
+            guard.require_enough(guard.check(&*service, &token, FIRST_CHECK_PATIENCE).await?)?;
         }
         let response = next.run(request).await;
         allowance.reserve(response.body().size_hint().lower()).await.map(|()| response)
     };
     let mut withdrawn =
-        Box::pin(until_withdrawn(service.clone(), secret, guarded, connection.clone()));
+        Box::pin(until_withdrawn(service.clone(), secret, guard.clone(), connection.clone()));
     let mut outcome = tokio::select! {
         outcome = handle => outcome,
         refusal = &mut withdrawn => Err(refusal),
@@ -164,15 +213,19 @@ pub(super) fn pattern_of(request: &Request) -> &str {
 async fn until_withdrawn(
     service: Arc<dyn Service>,
     secret: Secret,
-    subject: Option<Subject>,
+    guard: Option<Guard>,
     connection: Arc<Connection>,
 ) -> ApiError {
     loop {
         connection.note_activity();
         sleep(RIGHTS_CHECK_INTERVAL).await;
-        let outcome = match (service.authenticate(&secret).await, subject) {
-            (Ok(token), Some(subject)) => {
-                service.authorize(&token, subject, RECHECK_PATIENCE).await
+        let outcome = match (service.authenticate(&secret).await, &guard) {
+            (Ok(token), Some(guard)) => {
+                let access = guard.check(&*service, &token, RECHECK_PATIENCE).await;
+                if let Ok(Err(refusal)) = access.as_ref().map(|&it| guard.require_enough(it)) {
+                    return refusal;
+                }
+                access.map(drop)
             }
             (outcome, _) => outcome.map(drop),
         };

@@ -15,6 +15,7 @@ use contrail_views::{DecisionReader, Ends, PutAsideSearch, Reach, Request, Sifti
 use tokio::runtime::Handle;
 use utoipa_axum::routes;
 
+use super::admission::Allowance;
 use super::extract::{Caller, Parameters, Path, malformed};
 use super::views::{Closed, Inspector, Reading, Turn, searched_text, side_of};
 use super::{Shared, SharedRoutes};
@@ -122,13 +123,14 @@ fn find_request(inspector: &Inspector, closed: &Closed, reply: Event) -> Result<
 async fn answer_events(
     State(service): Shared,
     caller: Caller,
+    allowance: Allowance,
     Path(id): Path<String>,
     Parameters(request): Parameters<AnswerEventsRequest>,
 ) -> Result<Json<AnswerEvents>, ApiError> {
     let AnswerEventsRequest { side, contains, order, group: grouping } = request;
     let (side, contains): (Side, _) = (side_of(side), searched_text(contains)?);
     let turn = Turn::wait(&*service, caller).await?;
-    let mut reading = Reading::start(&*service, &id, None, &turn).await?;
+    let mut reading = Reading::start(&*service, allowance, &id, None, &turn).await?;
     turn.make(&*service, reading.recording.id, move || {
         let mut ends = Ends::default();
         let stop = reading.feed(&mut ends)?;
@@ -158,10 +160,11 @@ async fn answer_events(
 async fn answer_decisions(
     State(service): Shared,
     caller: Caller,
+    allowance: Allowance,
     Path(id): Path<String>,
 ) -> Result<Json<Decisions>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
-    let mut reading = Reading::start(&*service, &id, None, &turn).await?;
+    let mut reading = Reading::start(&*service, allowance, &id, None, &turn).await?;
     let query = &reading.query;
     let (Observed::Branches { .. }, Grain::Event, Some(span)) =
         (&query.observed, query.grain, query.observed.span())

@@ -174,7 +174,8 @@ async fn query_ranges(
         return Err(malformed(format!("`count` may be from 1 to {RANGES_MAX}")));
     }
     allowance.reserve(PAGE_MEMORY_BYTES).await?;
-    Ok(Json(RangeList { ranges: service.division(parse_id(&id)?).await?.split(count) }))
+    let division = service.division(parse_id(&id)?, allowance.recording).await?;
+    Ok(Json(RangeList { ranges: division.split(count) }))
 }
 
 /// Streams the rows as they become final, and then an `end` or `error` note.
@@ -187,13 +188,15 @@ async fn query_ranges(
 async fn query_results(
     State(service): Shared,
     Caller(token): Caller,
+    allowance: Allowance,
     Path(id): Path<String>,
     headers: HeaderMap,
     Parameters(ResultsRequest { after, through, format }): Parameters<ResultsRequest>,
 ) -> Result<Response, ApiError> {
     let memory = service.quotas().open_stream(&token.user)?;
     let id = parse_id(&id)?;
-    let mut results = service.results(&token, id, SinkRange { after, through }, memory).await?;
+    let range = SinkRange { after, through };
+    let mut results = service.results(&token, allowance.recording, id, range, memory).await?;
     if let Some(Big(last)) = through {
         results =
             Box::new(Bounded { service, id, rows: Some(results), bound: RowsThrough::new(last) });

@@ -23,6 +23,7 @@ use contrail_views::{AnswerReader, PageReader, PictureReader, Search, Stop};
 use tokio_util::sync::DropGuard;
 use utoipa_axum::routes;
 
+use super::admission::Allowance;
 use super::extract::{Caller, Parameters, Path, malformed};
 use super::queries::parse_id;
 use super::recordings::parse;
@@ -160,11 +161,12 @@ async fn read_event(
 async fn answer_page(
     State(service): Shared,
     caller: Caller,
+    allowance: Allowance,
     Path(id): Path<String>,
     Parameters(request): Parameters<AnswerPageRequest>,
 ) -> Result<Json<AnswerPage>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
-    let mut reading = Reading::start(&*service, &id, request.first_sink, &turn).await?;
+    let mut reading = Reading::start(&*service, allowance, &id, request.first_sink, &turn).await?;
     turn.make(&*service, reading.recording.id, move || {
         let mut reader = PageReader::new(reading.grain_of_outputs()?);
         let stop = reading.feed(&mut reader)?;
@@ -181,11 +183,12 @@ async fn answer_page(
 async fn answer_picture(
     State(service): Shared,
     caller: Caller,
+    allowance: Allowance,
     Path(id): Path<String>,
     Parameters(PictureRequest { first_sink }): Parameters<PictureRequest>,
 ) -> Result<Json<Picture>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
-    let mut reading = Reading::start(&*service, &id, first_sink, &turn).await?;
+    let mut reading = Reading::start(&*service, allowance, &id, first_sink, &turn).await?;
     turn.make(&*service, reading.recording.id, move || {
         let (mut reader, grain) = (PictureReader::default(), reading.grain_of_outputs()?);
         let stop = reading.feed(&mut reader)?;
@@ -198,6 +201,7 @@ impl Reading {
     /// Views that are only waiting must not use up the streams that queries' clients need.
     pub(super) async fn start(
         service: &dyn Service,
+        allowance: Allowance,
         id: &str,
         first_sink: Option<Big>,
         turn: &Turn,
@@ -206,12 +210,11 @@ impl Reading {
         let memory = service.quotas().open_stream(&turn.token.user)?;
         let status = service.status(id).await?;
         let after = first_sink.and_then(|first| first.0.checked_sub(1)).map(Big);
+        let range = SinkRange { after, through: None };
         Ok(Reading {
             recording: turn.open_and_close(service, &status.recording).await?,
             query: status.query.parse().map_err(malformed)?,
-            pieces: service
-                .results(&turn.token, id, SinkRange { after, through: None }, memory)
-                .await?,
+            pieces: service.results(&turn.token, allowance.recording, id, range, memory).await?,
             is_running: status.state == QueryState::Running,
             row_memory: service.quotas().long_rows_for(&turn.token.user),
             interest: turn.interest.clone(),

@@ -12,19 +12,33 @@ use super::Queries;
 use super::coordinator::explain;
 use super::query_store::QuerySnapshot;
 use super::sinks::Division;
+use crate::access::RecordingRight;
 use crate::http::recordings::refusal;
 use crate::stored::unavailable;
 
 impl Queries {
-    pub(crate) async fn division(&self, id: QueryId) -> Result<Division, ApiError> {
+    pub(crate) async fn division(
+        &self,
+        id: QueryId,
+        right: RecordingRight,
+    ) -> Result<Division, ApiError> {
         let snapshot = self.query_store.read(id).await?;
         let record = &snapshot.record;
-        let has_recording = async || self.query_store.recording_exists(record.recording).await;
+        let has_recording = async || {
+            Ok::<_, ApiError>(
+                right.is_held() && self.query_store.recording_exists(record.recording).await?,
+            )
+        };
         if record.is_on_demand() && !has_recording().await? {
             return Err(lost("is computed as it is read"));
         }
         if let Some(saved) = self.query_store.division(id).await? {
             return Ok(saved);
+        }
+        let is_first_run = record.ending.is_none() || record.repairing && snapshot.index.is_empty();
+        if !right.is_held() && !is_first_run {
+            let division = self.division_of_answer(snapshot).await?;
+            return self.query_store.save_division(id, division).await;
         }
         let division = match record.sinks(&self.parts.engine.for_user(&record.user)).await {
             Ok(sinks) => sinks.division(),
@@ -52,7 +66,7 @@ impl Queries {
     }
 }
 
-fn lost(how: &str) -> ApiError {
+pub(super) fn lost(how: &str) -> ApiError {
     let reason = format!("the answer {how}, and its recording has been deleted");
     ApiError::new(ErrorCode::AnswerLost, reason)
 }

@@ -18,7 +18,9 @@ use super::attempt::{Feed, HEARTBEAT};
 use super::broken_rows::BrokenRow;
 use super::on_demand::OnDemand;
 use super::query_store::QuerySnapshot;
+use super::ranges::lost;
 use super::relay::Relay;
+use crate::access::RecordingRight;
 use crate::health::HealthCondition;
 use crate::quota::StreamMemory;
 use crate::service::PieceSource;
@@ -39,6 +41,8 @@ pub(crate) struct Results {
     queries: Arc<Queries>,
     id: QueryId,
     reader: Token,
+    /// Without it nothing is computed for this reader, whoever has a claim on the recording.
+    right: RecordingRight,
     /// Rows beyond it may come, but none is computed for this reader.
     through: Option<Big>,
     cursor: Cursor,
@@ -64,6 +68,7 @@ impl Queries {
     pub(crate) async fn results(
         self: &Arc<Self>,
         reader: &Token,
+        right: RecordingRight,
         id: QueryId,
         SinkRange { after, through }: SinkRange,
         memory: StreamMemory,
@@ -79,6 +84,7 @@ impl Queries {
             queries,
             id,
             reader: reader.clone(),
+            right,
             through,
             cursor,
             source: None,
@@ -153,6 +159,9 @@ impl Results {
                 relay.next(&self.queries, following, deadline).await
             }
             Source::OnDemand(rows) => {
+                if !self.right.is_held() {
+                    return Err(lost("is computed as it is read"));
+                }
                 let piece = rows.next().await;
                 if let Piece::Note(Note::Progress(_)) = piece {
                     self.note_wait_for_store()?;
@@ -238,6 +247,9 @@ impl Results {
         };
         let summary = ending.outcome?;
         if summary.on_demand || is_beyond_repair {
+            if !self.right.is_held() {
+                return Err(lost("is not in the store"));
+            }
             let range = (self.cursor.clone(), self.through);
             let (reader, record) = (self.reader.clone(), snapshot.record.clone());
             let rows = self.queries.read_on_demand(reader, record, range);
@@ -282,9 +294,10 @@ impl Results {
     }
 
     async fn adopt(&self, snapshot: QuerySnapshot) -> Result<(), ApiError> {
-        if !snapshot.record.needs_coordinator()
-            && !self.queries.query_store.recording_exists(snapshot.record.recording).await?
-        {
+        let (record, query_store) = (&snapshot.record, &self.queries.query_store);
+        let may_run = record.needs_coordinator()
+            || self.right.is_held() && query_store.recording_exists(record.recording).await?;
+        if !may_run {
             let reason = "the stored answer is lost, and its recording has been deleted";
             return Err(ApiError::new(ErrorCode::AnswerLost, reason));
         }
