@@ -5,7 +5,7 @@ The end was kept, but each repeat was `incomplete_upload`, and the recorder went
 
 **Cause.** The repeat was taken for the upload of a copy, which is asked for the chunks that are missing.
 
-**Fix.** It is `damaged_run`, like the first answer, unless an upload of a copy has resumed that folder.
+**Fix.** It is `damaged_run`, like the first answer, unless an upload of a copy has resumed that folder ([Q512](q512-a-copy-hid-that-an-end-was-kept.md)).
 
 **Test.** `mending.rs` `the_end_of_a_run_is_kept_though_an_earlier_chunk_is_lost_or_cut_short`, which had accepted any error.
 

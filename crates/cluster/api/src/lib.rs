@@ -31,8 +31,8 @@ pub use queries::{
     RANGES_MAX, RangeList, RangesRequest, ResultsFormat, ResultsRequest, SinkRange, Warmth,
 };
 pub use recordings::{
-    ClaimChange, ClaimChoice, Heartbeat, NewUpload, Readers, Rebuild, RecordingFilter,
-    RecordingList, RunFacts, SavedRecording, Upload,
+    ClaimChange, ClaimChoice, Heartbeat, ManifestOptions, NewUpload, Readers, Rebuild,
+    RecordingFilter, RecordingList, RunFacts, SavedRecording, Upload,
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;

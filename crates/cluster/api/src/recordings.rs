@@ -92,6 +92,13 @@ pub struct Heartbeat {
 }
 
 /// What comparing the catalog with the store led to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ManifestOptions {
+    /// No longer manifest will follow. If there is no room for another length, this one ends the run.
+    pub last: Option<bool>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Rebuild {
     pub restored: Vec<SavedRecording>,

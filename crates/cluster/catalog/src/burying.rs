@@ -14,16 +14,17 @@ impl Catalog {
             return Ok(false);
         }
         self.remove_lengths(name).await?;
+        self.store_notice_if_kept(name).await?;
         self.empty_in_background(name);
         Ok(true)
     }
 
     /// Like [`Catalog::bury`], but waits until the folder is empty, unless queries still need it.
     pub(crate) async fn sweep(&self, name: UploadId) -> Result<(), Error> {
-        match self.put_tombstone(name).await? {
-            true => self.empty(name).await.map(drop),
-            false => Ok(()),
+        if self.put_tombstone(name).await? && !self.empty(name).await? {
+            self.store_notice_if_kept(name).await?;
         }
+        Ok(())
     }
 
     /// Says whether the folder has one.
@@ -60,7 +61,8 @@ impl Catalog {
     pub(crate) async fn empty(&self, name: UploadId) -> Result<bool, Error> {
         let Some(folder) = self.doomed(name).await? else { return Ok(true) };
         self.remove_lengths(name).await?;
-        if !self.release_kept(name).await? {
+        // If etcd was lost meanwhile, that it knows of no query means nothing.
+        if !self.release_kept(name).await? || !self.change([folder.unchanged()], []).await? {
             return Ok(false);
         }
         self.remove_under(&name.folder()).await?;

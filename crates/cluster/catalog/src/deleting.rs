@@ -3,6 +3,7 @@
 //! No query loses its recording, and no user can end another's query or hold up another's deletion. So
 //! the last claim on a recording is not removed under a query that its remover could cancel. Under any
 //! other, the claim goes at once, and its folder is *kept* for those queries alone until they have ended.
+//! The store has notice of that, so that the folder outlasts the loss of etcd until a backup is restored.
 
 use std::collections::HashSet;
 use std::future::ready;
@@ -19,6 +20,8 @@ use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, UploadId, User, layout}
 
 /// Far longer than any client goes on repeating a request.
 const DELETION_REMEMBERED_FOR: Duration = Duration::from_secs(86_400);
+/// How long a kept folder stays once etcd has lost it. Nothing tells whether a backup will ever come.
+const BACKUP_AWAITED_FOR: Duration = Duration::from_secs(7 * 86_400);
 
 impl Catalog {
     /// Removes one claim, with all its lengths. Once this returns, no query begins on it and no rebuild
@@ -167,8 +170,26 @@ impl Catalog {
         Ok(HashSet::<String>::from_iter(members.iter().filter_map(edition)).len() > 1)
     }
 
-    /// Gives up what a doomed folder has kept for queries. False if some query still needs it.
+    /// Only for a folder that has its tombstone.
+    pub(crate) async fn store_notice_if_kept(&self, folder: UploadId) -> Result<(), Error> {
+        if self.kept_folders().await?.contains(&folder) {
+            self.store.put(&folder.kept_notice(), PutPayload::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// For a folder that etcd does not know. Zero unless it was kept for queries.
+    pub(crate) async fn end_of_wait_for_backup(&self, folder: UploadId) -> Result<u64, Error> {
+        let notice = self.head(&folder.kept_notice()).await?;
+        Ok(notice.map_or(0, |_| unix_seconds() + BACKUP_AWAITED_FOR.as_secs()))
+    }
+
+    /// Gives up what a doomed folder has kept for queries. False if some query still needs it, or may again.
     pub(crate) async fn release_kept(&self, folder: UploadId) -> Result<bool, Error> {
+        let state = self.folder(folder).await?;
+        if state.is_some_and(|state| state.value.kept_until_unix_seconds > unix_seconds()) {
+            return Ok(false);
+        }
         let (suffix, mut is_done) = (format!("/{folder}"), true);
         let recording = |kept: &KeyValue| {
             kept.key_str().ok()?.strip_prefix(KEPT)?.strip_suffix(&suffix)?.parse().ok()
@@ -208,6 +229,10 @@ impl Catalog {
         }
         Ok(has_found)
     }
+}
+
+fn unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// A wrong clock can only turn one refusal into another.

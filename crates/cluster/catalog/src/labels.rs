@@ -187,17 +187,18 @@ impl Catalog {
         Ok(Some(entry))
     }
 
-    /// `label`, with a suffix on its name if that is taken. A name that was given once is taken only
+    /// The label, with a suffix on its name if that is taken. A name that was given once is taken only
     /// by another claim's, and not by an ID that has come since.
     pub(crate) async fn with_free_name(
         &self,
         folder: UploadId,
-        label: &Label,
+        state: &Folder,
     ) -> Result<Label, Error> {
-        let mut label = label.clone();
-        while match label.version {
-            0 => self.is_taken(&label.name).await?,
-            _ => self.etcd.get(&name_key(&label.name)).await?.is_some(),
+        let mut label = state.label.clone();
+        // Version 0.1.0 saved labels without giving them a version.
+        while match label.version > 0 || state.may_be_acknowledged {
+            true => self.etcd.get(&name_key(&label.name)).await?.is_some(),
+            false => self.is_taken(&label.name).await?,
         } {
             label.name += &folder.name_suffix();
             label.version += 1;
@@ -241,11 +242,11 @@ impl Catalog {
     ) -> Result<(), Error> {
         let stored = self.read_json::<Label>(&name.later_label(stored_version)).await?;
         // If it is gone, there is a newer one.
-        let Some(mut label) = stored else { return Ok(()) };
-        if folder.value.stage == Stage::Saved && label.name != folder.value.label.name {
-            label = self.with_free_name(name, &label).await?;
+        let Some(label) = stored else { return Ok(()) };
+        let mut adopted = Folder { label, aging_since: None, ..folder.value.clone() };
+        if adopted.stage == Stage::Saved && adopted.label.name != folder.value.label.name {
+            adopted.label = self.with_free_name(name, &adopted).await?;
         }
-        let adopted = Folder { label, aging_since: None, ..folder.value.clone() };
         self.replace_label(name, folder, adopted, Room::default()).await.map(drop)
     }
 

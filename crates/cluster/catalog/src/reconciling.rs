@@ -231,7 +231,12 @@ impl Catalog {
         let label = self.read(&name.label()).await?;
         // A recording is worth more than its label.
         let label = label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
-        self.register(name, &Folder::new(None, label), Room::default()).await.map(drop)
+        let folder = Folder {
+            may_be_acknowledged: !self.manifests_in(name).await?.is_empty(),
+            kept_until_unix_seconds: self.end_of_wait_for_backup(name).await?,
+            ..Folder::new(None, label)
+        };
+        self.register(name, &folder, Room::default()).await.map(drop)
     }
 
     /// Catches up with a deletion that only the store remembers.

@@ -123,6 +123,12 @@ pub(crate) struct Folder {
     /// A random number, by which the latest change of the label knows its own write.
     #[serde(default)]
     pub(crate) label_mark: u64,
+    /// Whether the store had a manifest here while etcd did not know the folder.
+    #[serde(default)]
+    pub(crate) may_be_acknowledged: bool,
+    /// Set if etcd has lost the queries for which the folder was kept, as a backup may bring them back.
+    #[serde(default)]
+    pub(crate) kept_until_unix_seconds: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -367,6 +373,8 @@ impl Folder {
             renewal: 0,
             lengths_allowed: 0,
             label_mark: 0,
+            may_be_acknowledged: false,
+            kept_until_unix_seconds: 0,
         }
     }
 

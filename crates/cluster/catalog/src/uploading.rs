@@ -186,17 +186,37 @@ impl Catalog {
         user: &User,
         manifest: Bytes,
     ) -> Result<Entry, Error> {
+        self.finish_as(upload, user, manifest, false).await
+    }
+
+    /// The same for a recorder that says whether this manifest `is_last`. If so, and it is a length for
+    /// which there is no room, it ends the run instead.
+    pub async fn finish_as(
+        &self,
+        upload: UploadId,
+        user: &User,
+        manifest: Bytes,
+        is_last: bool,
+    ) -> Result<Entry, Error> {
         let contents = Contents::parse(manifest).await?;
         let admit_and_save = async {
             let folder = self.admit(upload, user).await?;
-            self.check_room_for_manifest(user, (upload, &folder), &contents).await?;
+            let ends_run =
+                match self.check_room_for_manifest(user, (upload, &folder), &contents).await {
+                    Err(Error::OverQuota(_)) if is_last && folder.can_grow() => {
+                        let ended = Folder { recording: Some(contents.id), ..folder.clone() };
+                        self.check_room_for_manifest(user, (upload, &ended), &contents).await?;
+                        true
+                    }
+                    outcome => outcome.map(|()| contents.manifest.prefix().is_none())?,
+                };
             // To save a final manifest again hashes all of its chunks anyway.
             let has_ended = folder.recording == Some(contents.id) && folder.ends_at(contents.id);
             if folder.stage != Stage::Saved || folder.can_grow() {
                 let purpose = Purpose::Upload { owner: folder.label.owner };
                 self.admit_write(&purpose, contents.manifest.stored().len() as u64).await?;
             }
-            let entry = self.save(upload, user, &contents).await?;
+            let entry = self.save(upload, user, &contents, ends_run).await?;
             let soundness = match folder.has_grown && !has_ended {
                 true => self.recheck(upload, &contents).await,
                 false => Ok(()),
@@ -238,6 +258,7 @@ impl Catalog {
         upload: UploadId,
         user: &User,
         contents: &Contents,
+        ends_run: bool,
     ) -> Result<Entry, Error> {
         for _ in 0..ATTEMPTS_MAX {
             let own = self.reconcile_for(upload, contents).await?;
@@ -263,9 +284,7 @@ impl Catalog {
                     }
                     outcome => outcome?,
                 },
-                None if contents.manifest.prefix().is_some() => {
-                    self.grow(upload, &own, contents).await?
-                }
+                None if !ends_run => self.grow(upload, &own, contents).await?,
                 None => {
                     self.new_chunks(upload, &own.value, contents).await?;
                     self.change([own.unchanged()], [own.holding(contents.id)]).await?;
@@ -388,7 +407,32 @@ impl Catalog {
                 self.finish_check(copy, entry.folder, contents).await?;
             }
         }
+        // A rebuild enters no length of a run that lacks a chunk, so only the store knows those.
+        for (name, folder) in self.folders().await? {
+            let Folder { stage, may_be_acknowledged, label, .. } = &folder.value;
+            let is_left_out = stage.is_open() && *may_be_acknowledged && label.owner == owner;
+            if is_left_out && name != copy && self.stores_length(name, contents).await? {
+                self.check_listed(copy, contents).await?;
+                self.finish_check(copy, name, contents).await?;
+                // It may lack a later chunk too, which is no reason to refuse the copy.
+                if let Err(error @ (Error::Store(_) | Error::Etcd(_))) = self.restore(name).await {
+                    return Err(error);
+                }
+            }
+        }
         Ok(())
+    }
+
+    /// Whether by the store's word `contents` is a length of a continuous run in `folder`, or its end.
+    async fn stores_length(&self, folder: UploadId, contents: &Contents) -> Result<bool, Error> {
+        if self.head(&folder.length(contents.id)).await?.is_some() {
+            return Ok(true);
+        }
+        if self.paths_under(&folder.lengths()).await?.is_empty() {
+            return Ok(false);
+        }
+        let end = self.read_in_turn(&folder.manifest(), &mut contents.turn.for_second()).await?;
+        Ok(end.is_some_and(|end| end == contents.manifest.stored()))
     }
 
     /// etcd lets a folder have one final manifest, but may have forgotten that it has one already.
@@ -540,7 +584,7 @@ impl Catalog {
         let mut saved = Folder { stage: Stage::Saved, aging_since: None, ..own.value.clone() };
         let (mut conditions, mut changes) = (vec![own.unchanged()], Vec::new());
         if own.value.stage.is_open() {
-            saved.label = self.with_free_name(upload, &saved.label).await?;
+            saved.label = self.with_free_name(upload, &saved).await?;
             // The store gets this version before the acknowledgement, so that a cleaner which took
             // the upload for abandoned can tell, whatever etcd forgets.
             saved.label.version = saved.label.version.max(1);

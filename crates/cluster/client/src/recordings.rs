@@ -9,8 +9,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_api::{
-    ClaimChange, ClaimChoice, ErrorCode, Heartbeat, NewUpload, Readers, Rebuild, RecordingFilter,
-    RecordingList, SavedRecording, Upload,
+    ClaimChange, ClaimChoice, ErrorCode, Heartbeat, ManifestOptions, NewUpload, Readers, Rebuild,
+    RecordingFilter, RecordingList, SavedRecording, Upload,
 };
 use contrail_recording::WholeObjects;
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
@@ -43,7 +43,7 @@ struct Remote {
     turn: AtomicUsize,
     role: Role,
     /// Lasts as long as a recorder may write.
-    _heartbeat: Option<AbortOnDropHandle<()>>,
+    heartbeat: Option<AbortOnDropHandle<()>>,
 }
 
 #[derive(Debug)]
@@ -264,11 +264,62 @@ impl Destination {
 impl Remote {
     fn new(client: &Client, role: Role, heartbeat: Option<AbortOnDropHandle<()>>) -> Remote {
         let lanes = (0..LANES).map(|lane| client.spread(lane)).collect();
-        Remote { lanes, turn: AtomicUsize::new(0), role, _heartbeat: heartbeat }
+        Remote { lanes, turn: AtomicUsize::new(0), role, heartbeat }
     }
 
     fn lane(&self) -> &Client {
         &self.lanes[self.turn.fetch_add(1, Ordering::Relaxed) % LANES]
+    }
+
+    async fn send(
+        &self,
+        path: &Path,
+        bytes: Bytes,
+        options: ManifestOptions,
+    ) -> object_store::Result<()> {
+        let Role::Uploading { upload, saved } = &self.role else {
+            let source = "a saved recording cannot be changed".into();
+            return Err(object_store::Error::NotSupported { source });
+        };
+        let route = format!("/v1/uploads/{upload}/{path}");
+        let put =
+            |node: &crate::Node| node.bulk(Method::PUT, &route).query(&options).body(bytes.clone());
+        if path.as_ref() != MANIFEST_NAME {
+            return self
+                .lane()
+                .exchange(put, Response::bytes)
+                .await
+                .map(drop)
+                .map_err(through_store);
+        }
+        let mut outcome = self.lane().json(put).await;
+        for _ in 0..CHECK_STEPS_MAX {
+            if outcome.as_ref().err().and_then(Error::code) != Some(ErrorCode::Busy) {
+                break;
+            }
+            tokio::time::sleep(CHECK_PAUSE).await;
+            outcome = self.lane().json(put).await;
+        }
+        let is_kept = match outcome.as_ref().err().and_then(Error::code) {
+            Some(ErrorCode::DamagedRun) => true,
+            // The cluster takes a recorder's repeat for the upload of a copy, if one has begun.
+            Some(ErrorCode::IncompleteUpload) if self.heartbeat.is_some() => {
+                self.has_saved(upload, RecordingId::of(&bytes)).await
+            }
+            _ => false,
+        };
+        let acknowledgement = outcome.map_err(|error| match is_kept {
+            true => contrail_recording::kept_with_damage(error),
+            false => through_store(error),
+        })?;
+        *saved.lock().expect("no holder panics") = Some(acknowledgement);
+        Ok(())
+    }
+
+    /// False also if that cannot be found out.
+    async fn has_saved(&self, upload: &str, id: RecordingId) -> bool {
+        let route = format!("/v1/recordings/{id}/claim?claim={upload}");
+        self.lane().json::<SavedRecording>(|node| node.request(Method::GET, &route)).await.is_ok()
     }
 }
 
@@ -293,30 +344,11 @@ impl WholeObjects for Remote {
     }
 
     async fn write(&self, path: &Path, bytes: Bytes) -> object_store::Result<()> {
-        let Role::Uploading { upload, saved } = &self.role else {
-            let source = "a saved recording cannot be changed".into();
-            return Err(object_store::Error::NotSupported { source });
-        };
-        let route = format!("/v1/uploads/{upload}/{path}");
-        let put = |node: &crate::Node| node.bulk(Method::PUT, &route).body(bytes.clone());
-        if path.as_ref() == MANIFEST_NAME {
-            let mut outcome = self.lane().json(put).await;
-            for _ in 0..CHECK_STEPS_MAX {
-                if outcome.as_ref().err().and_then(Error::code) != Some(ErrorCode::Busy) {
-                    break;
-                }
-                tokio::time::sleep(CHECK_PAUSE).await;
-                outcome = self.lane().json(put).await;
-            }
-            let acknowledgement = outcome.map_err(|error| match error.code() {
-                Some(ErrorCode::DamagedRun) => contrail_recording::kept_with_damage(error),
-                _ => through_store(error),
-            })?;
-            *saved.lock().expect("no holder panics") = Some(acknowledgement);
-        } else {
-            self.lane().exchange(put, Response::bytes).await.map_err(through_store)?;
-        }
-        Ok(())
+        self.send(path, bytes, ManifestOptions::default()).await
+    }
+
+    async fn write_last(&self, path: &Path, manifest: Bytes) -> object_store::Result<()> {
+        self.send(path, manifest, ManifestOptions { last: Some(true) }).await
     }
 }
 

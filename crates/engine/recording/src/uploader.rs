@@ -16,7 +16,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use object_store::ObjectStoreExt;
+use object_store::PutOptions;
 use serde::Serialize;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -25,6 +25,7 @@ use crate::{
     buffers::Buffers,
     storage::{Storage, block_on},
     stream::Piece,
+    whole::LastManifest,
 };
 
 /// The guest waits once this many chunks are on their way, which bounds the recorder's memory at
@@ -173,15 +174,17 @@ impl Drop for Uploader {
 
 impl Writer {
     async fn put(&self, name: String, bytes: Bytes) -> Result<(), Error> {
-        self.put_unless(name, bytes, || false).await.map(drop)
+        self.put_unless(name, bytes, || false, || false).await.map(drop)
     }
 
     /// Gives false if, after a failure, the write `is_replaced`. It may have been stored even so.
+    /// Each try tells the store whether it `is_last` of the manifests by then.
     pub(crate) async fn put_unless(
         &self,
         name: String,
         bytes: Bytes,
         is_replaced: impl Fn() -> bool,
+        is_last: impl Fn() -> bool,
     ) -> Result<bool, Error> {
         let _request = self.requests.acquire().await;
         let mut began = Instant::now();
@@ -189,7 +192,11 @@ impl Writer {
             if let Some(failure) = self.failure.get() {
                 return Err(failure.clone());
             }
-            let written = self.storage.store.put(&name.as_str().into(), bytes.clone().into()).await;
+            let (path, mut options) = (name.as_str().into(), PutOptions::default());
+            if is_last() {
+                options.extensions.insert(LastManifest);
+            }
+            let written = self.storage.store.put_opts(&path, bytes.clone().into(), options).await;
             let Err(cause) = written else { return Ok(true) };
             if let object_store::Error::Generic { source, .. } = &cause
                 && let Some(damage @ Error::KeptWithDamage(_)) = source.downcast_ref()

@@ -23,18 +23,35 @@ pub trait WholeObjects: fmt::Debug + fmt::Display + Send + Sync + Sized + 'stati
         Err(unsupported("writing"))
     }
 
+    /// For a manifest after which its recorder writes no other, though the run may be cut short.
+    async fn write_last(&self, path: &Path, manifest: Bytes) -> Result<()> {
+        self.write(path, manifest).await
+    }
+
     fn into_store(self) -> Arc<dyn ObjectStore> {
         Arc::new(Adapter(self))
     }
 }
+
+/// Among the extensions of a put, it asks for [`WholeObjects::write_last`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LastManifest;
 
 #[derive(Debug)]
 struct Adapter<T>(T);
 
 #[async_trait]
 impl<T: WholeObjects> ObjectStore for Adapter<T> {
-    async fn put_opts(&self, path: &Path, payload: PutPayload, _: PutOptions) -> Result<PutResult> {
-        self.0.write(path, payload.into()).await?;
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        match options.extensions.get() {
+            Some(LastManifest) => self.0.write_last(path, payload.into()).await?,
+            None => self.0.write(path, payload.into()).await?,
+        }
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }
 

@@ -1,19 +1,27 @@
 //! Recorders that save as they go, and are cut off and killed.
 
+use std::io::Read;
+use std::ops::ControlFlow;
 use std::process::Stdio;
+use std::sync::Arc;
 
+use contrail_api::NewUpload;
 use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, host_names};
 use contrail_machine::{Channel, Time};
-use contrail_recording::{Message, TrafficWriter};
+use contrail_recording::{
+    Error, Listener, MANIFEST_NAME, Manifest, Message, Messages, Options, RecordingId, Traffic,
+    TrafficReader, TrafficWriter, record_continuously,
+};
 use contrail_settings::{ClientSettings, NodeSettings, Secret};
 use contrail_store::Gateways;
 use contrail_testkit::echo_elf;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::TcpStream;
 use tokio::process::{Child, ChildStderr, Command};
+use tokio::task::block_in_place;
 
 use crate::harness::{
     ECHO_MESSAGE_BYTES, GATEWAYS, PROGRAM, Site, assert_answer, echo, eventually, within_limit,
@@ -201,6 +209,73 @@ async fn a_recorder_is_told_of_a_damaged_chunk_and_loses_nothing_that_follows() 
     recorder.talk(1).await;
     let last = recorder.says("Saved the first").await;
     site.ok(&format!("replay {}", last.rsplit(' ').next().unwrap()), "").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_end_is_known_to_be_kept_though_a_copy_has_begun_to_mend_its_run() {
+    let site = Site::start(1).await;
+    let upload = NewUpload { name: "run".into(), ..NewUpload::default() };
+    let store = site.client.streamed_upload(&upload).await.unwrap().store;
+    let (saved, saves) = std::sync::mpsc::channel();
+    let wait = |message: &Message| _ = (message.time > Time(0)).then(|| saves.recv());
+    let mut traffic = Messages::new((0..2).map(byte_at).inspect(wait));
+    let id =
+        record_into(store.clone(), &mut traffic, Box::new(move |_| _ = saved.send(()))).unwrap();
+    let path = MANIFEST_NAME.into();
+    let manifest = store.get(&path).await.unwrap().bytes().await.unwrap();
+    let claim = site.client.recording(id).await.unwrap().claim;
+    let lost = Manifest::parse(&manifest).unwrap().chunks().remove(0).name();
+    let bucket = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    bucket.delete(&format!("recordings/{claim}/{lost}").into()).await.unwrap();
+    let copy = NewUpload { recording: Some(id.to_string()), ..upload };
+    assert_eq!(site.client.begin_upload(&copy).await.unwrap().id, claim);
+
+    let answer = store.put(&path, manifest.into()).await.unwrap_err();
+    let object_store::Error::Generic { source, .. } = &answer else { panic!("{answer}") };
+    assert!(matches!(source.downcast_ref(), Some(Error::KeptWithDamage(_))), "{answer}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_is_saved_up_to_a_flaw_in_its_traffic_though_no_further_length_fits() {
+    let site = Site::with_settings(1, |settings| settings.limits.lengths_per_user = 1).await;
+    let ann = site.through_as(0, &site.token_for("ann").await.secret);
+    let upload = NewUpload { name: "run".into(), ..NewUpload::default() };
+    let store = ann.streamed_upload(&upload).await.unwrap().store;
+    let mut writer = TrafficWriter::new(Vec::new()).unwrap();
+    (0..5).for_each(|time| writer.write(&byte_at(time)).unwrap());
+    let mut file = writer.finish().unwrap();
+    file.pop();
+    let (saved, saves) = std::sync::mpsc::channel();
+    let (first, rest) = file.split_at(file.len() / 2);
+    let file = Read::chain(first, Wait(saves)).chain(rest);
+    let listener: Listener = Box::new(move |_| _ = saved.send(()));
+
+    record_into(store, &mut TrafficReader::new(file).unwrap(), listener).unwrap_err();
+    assert_eq!(ann.recordings().await.unwrap()[0].facts.output_bytes.0, 4);
+}
+
+/// It ends, with no bytes, once it is told to.
+struct Wait(std::sync::mpsc::Receiver<()>);
+
+impl Read for Wait {
+    fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+        self.0.recv().map(|()| 0).map_err(std::io::Error::other)
+    }
+}
+
+fn byte_at(time: u64) -> Message {
+    Message { time: Time(time), channel: Channel(1), bytes: vec![1] }
+}
+
+fn record_into(
+    store: Arc<dyn ObjectStore>,
+    traffic: &mut dyn Traffic,
+    listener: Listener,
+) -> Result<RecordingId, Error> {
+    // The guest takes so many instructions for a message.
+    let (every, go_on) = (Options::checkpoint_every(14), &mut |_| ControlFlow::Continue(()));
+    let record = || record_continuously(store, &echo_elf(8), traffic, &every, go_on, listener);
+    block_in_place(record).map(|run| run.id())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -95,6 +95,27 @@ async fn a_name_stays_through_a_rebuild_though_an_id_begins_with_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_whose_label_has_no_version() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let digits = &sample.id.to_string()[..12];
+    let claim = Sample::new(2).claim(catalog, "ada", digits).await.unwrap();
+    // As version 0.1.0 saved it.
+    let version = format!("labels/{}/{:020}", claim.folder, claim.label.version).into();
+    fixture.store.head(&version).await.unwrap();
+    fixture.store.delete(&version).await.unwrap();
+    let unfinished =
+        catalog.begin(&user("ada"), &named(&sample.id.to_string()[..13]), None).await.unwrap();
+
+    fixture.restore(Vec::new()).await;
+    sample.claim(catalog, "bob", "run").await.unwrap();
+    catalog.rebuild().await.unwrap();
+    assert_eq!(catalog.describe(claim.length.id).await.unwrap().label.name, digits);
+    let late = Sample::new(3).send(catalog, unfinished).await.unwrap();
+    assert!(late.label.name.contains('~'), "a new name is still held to the rule");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_saved_folder_holds_only_what_its_manifest_names() {
     let fixture = Fixture::start().await;
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));
@@ -164,6 +185,38 @@ async fn a_deleted_run_is_kept_for_the_running_queries_of_others_and_for_nobody_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_kept_folder_outlasts_the_loss_of_etcd_but_not_for_ever() {
+    let fixture = Fixture::start().await;
+    let (Fixture { catalog, etcd, .. }, sample) = (&fixture, Sample::new(1));
+    let apply = async |change: TxnOp| etcd.txn(Txn::new().and_then([change])).await.unwrap();
+    let folder = sample.upload(catalog).await.unwrap().folder;
+    apply(pin(sample.id, "q", "eve")).await;
+    catalog.delete(sample.id, None, &user("ada")).await.unwrap();
+    let kept = etcd.list("/contrail/catalog/kept/").await.unwrap().remove(0);
+    fixture.restore(Vec::new()).await;
+
+    // The cleaner comes before the restoration, and between any two of its writes.
+    for restored in [TxnOp::put(kept.key(), kept.value(), None), pin(sample.id, "q", "eve")] {
+        assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
+        apply(restored).await;
+    }
+    assert_eq!(catalog.list().await.unwrap(), []);
+    let cache = tempfile::tempdir().unwrap();
+    let chunks = ChunkCache::open(cache.path().into(), 0, 0);
+    let opened = Shelf::new(catalog.clone(), chunks, 1, 128 << 20).open(sample.id).await;
+    tokio::task::spawn_blocking(|| Sample::replay(&opened.unwrap())).await.unwrap().unwrap();
+
+    apply(unpin(sample.id, "q")).await;
+    let key = format!("/contrail/catalog/uploads/{folder}");
+    let mut state: serde_json::Value =
+        serde_json::from_slice(etcd.get(&key).await.unwrap().unwrap().value()).unwrap();
+    state["kept_until_unix_seconds"] = 1.into();
+    apply(TxnOp::put(key, state.to_string(), None)).await;
+    catalog.clean(0).await.unwrap();
+    assert_eq!(fixture.objects().await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn what_a_backup_keeps_of_a_folder_that_is_gone_is_released() {
     let fixture = Fixture::start().await;
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));
@@ -173,8 +226,9 @@ async fn what_a_backup_keeps_of_a_folder_that_is_gone_is_released() {
     let kept = async || fixture.etcd.list("/contrail/catalog/kept/").await.unwrap();
     let backup = kept().await;
     assert_eq!(backup.len(), 1);
-    fixture.restore(Vec::new()).await;
+    fixture.etcd.txn(Txn::new().and_then([unpin(sample.id, "q")])).await.unwrap();
     catalog.clean(0).await.unwrap();
+    assert_eq!(fixture.objects().await, []);
 
     fixture.restore(backup).await;
     catalog.clean(0).await.unwrap();

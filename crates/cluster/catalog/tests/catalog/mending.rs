@@ -197,6 +197,31 @@ async fn a_copy_mends_its_run_each_time_whatever_its_labels_and_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_it_does_one_that_a_rebuild_has_left_out() {
+    let (mut fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    for (saved, copy, name) in [(2, 0, "run"), (3, 0, "run"), (3, 2, "copy")] {
+        fixture.reset().await;
+        let (catalog, saved) = (&fixture.catalog, &lengths[..saved]);
+        let run = saved[0].begin_run(catalog).await;
+        for pair in saved.windows(2) {
+            extend(catalog, run, pair).await.unwrap();
+        }
+        let is_in_all = |chunk: &&_| saved.iter().all(|length| length.chunks.contains(chunk));
+        let (lost, _) = saved[0].chunks.iter().find(is_in_all).unwrap();
+        fixture.store.delete(&format!("recordings/{run}/{}", lost.name()).into()).await.unwrap();
+        fixture.restore(Vec::new()).await;
+        assert_eq!(catalog.rebuild().await.unwrap().problems.len(), 1);
+
+        saved[copy].claim(catalog, "ada", name).await.unwrap();
+        for length in saved {
+            length.assert_whole(catalog).await;
+        }
+        let end = lengths[2].send(catalog, run).await.unwrap();
+        assert_eq!((end.folder, &*end.label.name), (run, "run"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_end_of_a_run_is_kept_though_an_earlier_chunk_is_lost_or_cut_short() {
     let (mut fixture, mut lengths) = (Fixture::start().await, Sample::lengths(0, 2));
     // Without the last checkpoint's length, the end adds chunks of its own.

@@ -82,6 +82,28 @@ async fn a_user_has_only_so_many_lengths_but_loses_none_that_was_acknowledged() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_last_length_for_which_there_is_no_room_ends_its_run() {
+    let (mut fixture, ada) = (Fixture::start().await, user("ada"));
+    for run in [Sample::lengths(0, 4), Sample::lengths_with_tails(&[1, 2, 3])] {
+        fixture.reset().await;
+        let catalog = &fixture.catalog.clone().with_quota(Quota { recordings: 9, lengths: 2 });
+        let upload = run[0].begin_run(catalog).await;
+        run[1].send(catalog, upload).await.unwrap();
+        assert!(is_refused(run[2].send(catalog, upload).await));
+        for _ in 0..2 {
+            catalog.finish_as(upload, &ada, run[2].manifest.clone(), true).await.unwrap();
+            let further = catalog.finish_as(upload, &ada, run[3].manifest.clone(), true).await;
+            assert!(matches!(further, Err(Error::OtherRecording { .. })), "{further:?}");
+            for length in &run[..3] {
+                length.assert_whole(catalog).await;
+            }
+            fixture.restore(Vec::new()).await;
+            assert_eq!(catalog.clean(9).await.unwrap().problems, [""; 0]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn uploads_that_begin_together_pass_no_limit_together() {
     let fixture = Fixture::start().await;
     let begin_many = async |catalog: Catalog, name: &str| {

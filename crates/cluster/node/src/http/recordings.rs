@@ -10,8 +10,8 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use contrail_api::{
-    ApiError, Big, ClaimChange, ClaimChoice, ErrorCode, Heartbeat, NewUpload, QueryState, Readers,
-    Rebuild, RecordingFilter, RecordingList, RunFacts, SavedRecording, Upload,
+    ApiError, Big, ClaimChange, ClaimChoice, ErrorCode, Heartbeat, ManifestOptions, NewUpload,
+    QueryState, Readers, Rebuild, RecordingFilter, RecordingList, RunFacts, SavedRecording, Upload,
 };
 use contrail_catalog::{Entry, Error, Label, LabelChange, Length, User};
 use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, RecordingId};
@@ -104,7 +104,7 @@ async fn note_heartbeat(
 /// that lasts the answer is `busy`, and each repeat goes on where the last one stopped. After `damaged_run`
 /// the length is kept, and the next may follow.
 #[utoipa::path(put, path = "/v1/uploads/{id}/manifest", tag = "recordings",
-    params(("id" = String, Path)),
+    params(("id" = String, Path), ManifestOptions),
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
     responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
 async fn put_manifest(
@@ -113,11 +113,13 @@ async fn put_manifest(
     Extension(audit): Extension<AuditNote>,
     allowance: Allowance,
     Path(id): Path<String>,
+    Parameters(ManifestOptions { last }): Parameters<ManifestOptions>,
     RawBody(manifest): RawBody<MAX_MANIFEST_BYTES>,
 ) -> Result<Json<SavedRecording>, ApiError> {
     allowance.try_reserve(contrail_catalog::bytes_to_finish(manifest.len() as u64))?;
     let (upload, token, user) = (parse("upload ID", &id)?, caller.0.clone(), user(caller));
-    let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
+    let finish = node.storage.catalog.finish_as(upload, &user, manifest, last == Some(true));
+    let entry = finish.await.map_err(refusal)?;
     tracing::info!(recording = %entry.length.id, %upload, user = user.name, "saved a recording");
     tokio::spawn(crate::graphs::link_uploaded(node.clone(), token, entry.length.id));
     audit.amend(|action| {

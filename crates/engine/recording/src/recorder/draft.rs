@@ -183,11 +183,12 @@ impl Draft {
             refuse_to_overwrite(&writer.storage)?;
         }
         let (own, inbox) = (writer.clone(), inbox.clone());
-        let is_replaced = move || {
-            let mailbox = inbox.0.lock().expect("no holder panics");
-            mailbox.draft.as_ref().is_some_and(Draft::waits_for_no_chunk)
+        let put = async move {
+            let mailbox = || inbox.0.lock().expect("no holder panics");
+            let is_replaced = || mailbox().draft.as_ref().is_some_and(Draft::waits_for_no_chunk);
+            let is_last = || matches!(*mailbox(), Mailbox { draft: None, is_closed: true });
+            own.put_unless(MANIFEST_NAME.into(), stored, is_replaced, is_last).await
         };
-        let put = async move { own.put_unless(MANIFEST_NAME.into(), stored, is_replaced).await };
         Ok(writer.storage.spawn(put).wait()?.then_some(manifest))
     }
 }
