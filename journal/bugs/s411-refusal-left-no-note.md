@@ -12,4 +12,4 @@ Only `busy` and `unavailable`, which ask for a repeat, leave none. What a handle
 
 **Cost.** Such a refusal takes two to five requests to the store, and is 503 while the store is away.
 
-**Left.** A repeat whose token is unknown has no user to note it for. Its copy has the same token, so that matters only if etcd is lost and restored while the copy's connection stays open. It is then like a change that was never repeated (L7).
+**Left.** [S513](s513-an-unknown-token-leaves-no-note.md), for a repeat whose token is unknown.

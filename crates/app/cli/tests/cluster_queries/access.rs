@@ -211,7 +211,7 @@ async fn make_private_and_roll_back(scene: &Scene) {
     write(shared.key(), shared.value()).await;
 }
 
-async fn connect_to_etcd(site: &Site) -> Etcd {
+pub(crate) async fn connect_to_etcd(site: &Site) -> Etcd {
     let settings = site.cluster.node_settings(0).unwrap();
     let files = settings.etcd_tls();
     let [authority, certificate, key] =

@@ -4,16 +4,20 @@ use std::{cell::Cell, ops::ControlFlow, sync::Arc};
 
 use contrail_api::{AuditEntry, ErrorCode, NewToken, NewUpload, QueryState};
 use contrail_client::{Client, Error, Method};
+use contrail_etcd::{Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
 use contrail_query::Policy;
 use contrail_recording::{ChunkHash, Message, Messages, Options, RecordingId, record};
-use contrail_testkit::{echo_elf, glutton_elf, padded_echo_elf};
+use contrail_settings::NodeSettings;
+use contrail_testkit::{echo_elf, glutton_elf, open_bug, padded_echo_elf};
 use object_store::{ObjectStoreExt, memory::InMemory};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use reqwest::StatusCode;
+use tokio::runtime::Runtime;
 use tokio::task::block_in_place;
 
+use crate::access::connect_to_etcd;
 use crate::api::code;
 use crate::harness::{ECHO_MESSAGE_BYTES, PROGRAM, Site, assert_answer, echo, ended, eventually};
 use crate::strangers::trusting;
@@ -202,6 +206,45 @@ async fn nor_is_one_shared_by_a_late_copy_whose_repeat_found_no_recording_to_rea
 
     assert_eq!(share(&slow_path).await, StatusCode::SERVICE_UNAVAILABLE);
     assert_eq!(share(&connect()).await, StatusCode::OK);
+}
+
+#[test]
+fn nor_by_one_whose_repeat_came_while_etcd_had_lost_its_token() {
+    let test = async {
+        let patient = |settings: &mut NodeSettings| settings.limits.client_timeout_seconds = 86_400;
+        let site = Site::with_settings(1, patient).await;
+        let (token, etcd) = (site.token_for("ann").await, connect_to_etcd(&site).await);
+        let (ann, url) = (site.through_as(0, &token.secret), &site.settings_for(0).nodes[0]);
+        let id = upload(&ann, &echo_of_noise(1, 3), "day").await.unwrap();
+        let connect = || trusting(&site).pool_idle_timeout(None).build().unwrap();
+        let call = async |request: reqwest::RequestBuilder| {
+            let response = request.bearer_auth(&token.secret).send().await.unwrap();
+            (response.status(), response.bytes().await.unwrap()).0
+        };
+        let list =
+            async |path: &reqwest::Client| call(path.get(format!("{url}/v1/recordings"))).await;
+        let share = async |path: &reqwest::Client| {
+            let request = path.put(format!("{url}/v1/recordings/{id}/readers"));
+            call(request.body(r#"{"readers": ["everyone"]}"#)).await
+        };
+        let change_tokens = async |change: TxnOp| {
+            let notice = TxnOp::put("/contrail/tokens-version", "", None);
+            etcd.txn(Txn::new().and_then([change, notice])).await.unwrap();
+        };
+        let slow_path = connect();
+        list(&slow_path).await;
+        let backup =
+            etcd.get(&format!("/contrail/tokens/{}", token.token.id)).await.unwrap().unwrap();
+        change_tokens(TxnOp::delete(backup.key(), None)).await;
+        let is_unknown = async || list(&connect()).await == StatusCode::UNAUTHORIZED;
+        eventually("the token is unknown", is_unknown).await;
+        assert_eq!(share(&connect()).await, StatusCode::UNAUTHORIZED);
+        change_tokens(TxnOp::put(backup.key(), backup.value(), None)).await;
+        ann.set_readers(id, &Default::default(), &["user:bob".into()]).await.unwrap();
+
+        assert_ne!(share(&slow_path).await, StatusCode::OK, "the late copy took effect");
+    };
+    open_bug("S513", "the late copy took effect", || Runtime::new().unwrap().block_on(test));
 }
 
 async fn delete(client: &Client, path: &str) -> Result<(), Error> {
