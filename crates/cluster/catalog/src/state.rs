@@ -183,6 +183,11 @@ impl Catalog {
         lengths_by_folder(contrail_etcd::reads(&response).into_iter().flatten().collect())
     }
 
+    /// Whether the recording has a claim, or is kept for the queries that run.
+    pub async fn is_readable_for_queries(&self, id: RecordingId) -> Result<bool, Error> {
+        Ok(!self.folders_for_queries(id).await?.is_empty())
+    }
+
     /// Every claim on a recording, the oldest first.
     pub(crate) async fn claims(
         &self,

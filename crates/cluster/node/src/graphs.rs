@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use crate::Node;
 use crate::queries::api_error;
-use crate::service::Service;
+use crate::service::{Service, unless_deleted};
 use crate::stored::unavailable;
 
 /// Before each look at a link that has been asked for, in milliseconds. A short link ends within them.
@@ -54,7 +54,9 @@ async fn follow_and_link(node: &Node, token: &Token, id: RecordingId) {
     let Ok(lineage) = node.storage.catalog.lineage(id).await else { return };
     if lineage.is_some() {
         let follow = |&policy| {
-            let attempt = move || node.queries.follow_run(token, id, policy);
+            let attempt = move || async move {
+                unless_deleted(node, id, node.queries.follow_run(token, id, policy).await).await
+            };
             repeat_while_busy(node, token, FOLLOW_ATTEMPTS_MAX, attempt)
         };
         join_all(node.link_on_upload.iter().map(follow)).await;

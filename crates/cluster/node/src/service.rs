@@ -298,14 +298,15 @@ impl Service for Node {
     }
 }
 
-/// Only a saved query keeps its recording from being deleted. Any other reader may find chunks
-/// gone, and must not call that damage.
+/// Only a saved query keeps its recording from being deleted. Any other reader may find it out of
+/// reach, and must then say that it is unknown.
 pub(crate) async fn unless_deleted<T>(
     service: &dyn Service,
     id: RecordingId,
     outcome: Result<T, ApiError>,
 ) -> Result<T, ApiError> {
-    if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::BadRecording) {
+    let code = outcome.as_ref().err().map(|error| error.code);
+    if matches!(code, Some(ErrorCode::BadRecording | ErrorCode::Unavailable)) {
         service.check_exists(id).await?;
     }
     outcome

@@ -129,7 +129,8 @@ impl WholeObjects for Cached {
             }
         };
         // A recording's reader checks the hash too, and it takes damage and absence as final,
-        // but any other failure as one that may pass.
+        // but any other failure as one that may pass. That the recording has no claim is of the
+        // second kind: it says nothing of the run, which may be uploaded again at any moment.
         loop {
             let error = match chunks.get(hash.0.into(), fetch()).await {
                 Ok(bytes) => return Ok(bytes),
@@ -137,7 +138,7 @@ impl WholeObjects for Cached {
             };
             let verdict = match &*error {
                 CacheError::Damaged(bytes) => Ok(bytes.clone()),
-                CacheError::Fetch(Error::UnknownChunk { .. } | Error::UnknownRecording(_)) => {
+                CacheError::Fetch(Error::UnknownChunk { .. }) => {
                     let (path, source) = (path.to_string(), error.into());
                     Err(object_store::Error::NotFound { path, source })
                 }

@@ -282,7 +282,8 @@ async fn a_worker_follows_a_recording_to_its_new_folder_and_names_damage() {
         let recording = shelf.open(sample.id).await?;
         tokio::task::spawn_blocking(move || Sample::replay(&recording)).await.unwrap()
     };
-    assert!(!replay().await.unwrap_err().is_transient());
+    let error = replay().await.unwrap_err();
+    assert!(error.is_transient() && error.to_string().contains(&sample.id.to_string()), "{error}");
     sample.upload(catalog).await.unwrap();
     replay().await.unwrap();
     catalog.delete(sample.id, None, &user("ada")).await.unwrap();

@@ -205,6 +205,32 @@ async fn a_task_gets_no_chunk_of_another_recording_from_the_cache() {
     }
 }
 
+/// Whoever gets the error cannot ask whether the recording was there: it may be back by then.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_between_a_deletion_and_the_next_upload_does_not_call_the_recording_bad() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let sample = Sample::new(1);
+    let [(early, _first), (late, _second)] = [(); 2].map(|()| shelf(catalog, 128 << 20));
+    let replay = async |recording: Recording| {
+        tokio::task::spawn_blocking(move || Sample::replay(&recording)).await.unwrap()
+    };
+    sample.upload(catalog).await.unwrap();
+    let opened_before = early.open(sample.id).await.unwrap();
+    catalog.delete(sample.id, None, &user("ada")).await.unwrap();
+    catalog.clean(9).await.unwrap();
+    let errors = [
+        late.open(sample.id).await.map(drop).unwrap_err(),
+        late.objects(sample.id).await.map(drop).unwrap_err(),
+        replay(opened_before.clone()).await.unwrap_err(),
+    ];
+    for error in errors {
+        assert!(error.is_transient() && !error.is_bad_input(), "{error}");
+    }
+    sample.upload(catalog).await.unwrap();
+    replay(opened_before).await.unwrap();
+    replay(late.open(sample.id).await.unwrap()).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upload_with_very_many_chunks_is_resumed_and_saved_without_holding_all_their_names() {
     const STRAYS: u32 = 70_000;

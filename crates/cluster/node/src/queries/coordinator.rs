@@ -215,7 +215,11 @@ impl Coordinator {
             Stop::Failed(error) => {
                 self.finish(Err(self.unless_deleted(error).await), None).await;
             }
-            Stop::TransientFailure(error) => self.suffer(error).await,
+            // To the engine, a recording that has been deleted is out of reach.
+            Stop::TransientFailure(error) => match self.find_loss().await {
+                Some(deletion) => self.finish(Err(deletion), None).await,
+                None => self.suffer(error).await,
+            },
             Stop::NoMemory => {
                 self.record.lock().unwrap().failures.prefer_another_node();
                 self.let_go().await;
@@ -246,8 +250,18 @@ impl Coordinator {
         tokio::join!(linger, leave.run_until_cancelled(trace), leave.run_until_cancelled(clean_up));
     }
 
-    /// A deleted recording looks damaged to the engine. A link does not keep its recording, and nor
-    /// does a query between the loss of etcd and its restoration.
+    /// The error to end with, if there is nothing left that another attempt could read.
+    async fn find_loss(&self) -> Option<ApiError> {
+        let record = &self.claim.record;
+        if record.is_link() {
+            return self.queries.find_deletion(record).await;
+        }
+        let is_readable = self.queries.parts.catalog.is_readable_for_queries(record.recording);
+        matches!(is_readable.await, Ok(false)).then(recording_deleted)
+    }
+
+    /// A recording that is being emptied looks damaged to the engine. A link does not keep its
+    /// recording, and nor does a query between the loss of etcd and its restoration.
     async fn unless_deleted(&self, error: ApiError) -> ApiError {
         let record = &self.claim.record;
         if let Some(deletion) = self.queries.find_deletion(record).await {
@@ -256,7 +270,7 @@ impl Coordinator {
         let is_gone = error.code == ErrorCode::BadRecording
             && self.queries.query_store.recording_exists(record.recording).await == Ok(false);
         match is_gone {
-            true => ApiError::new(ErrorCode::UnknownRecording, "the query's recording was deleted"),
+            true => recording_deleted(),
             false => error,
         }
     }
@@ -554,4 +568,8 @@ pub(crate) fn explain(failure: Failure) -> ApiError {
         Failure::StoreFull(_) => ErrorCode::StoreFull,
     };
     ApiError::new(code, failure)
+}
+
+fn recording_deleted() -> ApiError {
+    ApiError::new(ErrorCode::UnknownRecording, "the query's recording was deleted")
 }

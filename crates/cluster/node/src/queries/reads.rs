@@ -43,7 +43,7 @@ impl Queries {
                 return Err(unavailable("too few nodes run this node's edition; ask another"));
             }
             let outcome = computation.run(|share| queries.take_place(&reader, Share(share))).await;
-            // A recording that is deleted under the read looks damaged to the engine.
+            // A recording that is deleted under the read is out of reach to the engine.
             if outcome.is_err() {
                 check_recording().await?;
             }

@@ -135,7 +135,7 @@ impl Queries {
         let run = match admission {
             Ok(run) => run,
             Err(Failure::Busy) => return Err(busy("the cluster is busy")),
-            // A recording that was deleted meanwhile looks damaged to the engine.
+            // A recording that was deleted meanwhile is out of reach to the engine.
             Err(failure) => {
                 let earlier =
                     self.judge(&self.query_store.preconditions(&record).await?, &record)?;
