@@ -10,6 +10,9 @@ Only `busy` and `unavailable`, which ask for a repeat, leave none. What a handle
 
 **Test.** `greedy_users.rs` `nor_is_one_shared_by_a_late_copy_whose_repeat_found_no_recording_to_read`.
 
+**What it broke at first.** A tester of this fix froze the store and revoked a token. Its open change ended only after 25 s, as it waited for its note. That wait now ends with the token
+(`a_change_whose_token_is_revoked_does_not_wait_for_the_store_to_take_its_note`).
+
 **Cost.** Such a refusal takes two to five requests to the store, and is 503 while the store is away.
 
 **Left.** [S513](s513-an-unknown-token-leaves-no-note.md), for a repeat whose token is unknown.

@@ -19,7 +19,9 @@ use tokio::task::block_in_place;
 
 use crate::access::connect_to_etcd;
 use crate::api::code;
-use crate::harness::{ECHO_MESSAGE_BYTES, PROGRAM, Site, assert_answer, echo, ended, eventually};
+use crate::harness::{
+    ECHO_MESSAGE_BYTES, GATEWAYS, PROGRAM, Site, assert_answer, echo, ended, eventually,
+};
 use crate::strangers::trusting;
 
 /// A user who does ordinary work while another misbehaves.
@@ -245,6 +247,24 @@ fn nor_by_one_whose_repeat_came_while_etcd_had_lost_its_token() {
         assert_ne!(share(&slow_path).await, StatusCode::OK, "the late copy took effect");
     };
     open_bug("S513", "the late copy took effect", || Runtime::new().unwrap().block_on(test));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_whose_token_is_revoked_does_not_wait_for_the_store_to_take_its_note() {
+    let site = Site::start(1).await;
+    let (ann, url) = (site.token_for("ann").await, &site.settings_for(0).nodes[0]);
+    let id = upload(&site.through_as(0, &ann.secret), &echo_of_noise(1, 3), "day").await.unwrap();
+    site.on(GATEWAYS, TestCluster::pause);
+    let hold = trusting(&site).build().unwrap().patch(format!("{url}/v1/recordings/{id}"));
+    let hold = hold.bearer_auth(&ann.secret).body(r#"{"held": true}"#).send();
+    let revoke = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        _ = site.client.revoke_token(&ann.token.id).await;
+        std::future::pending().await
+    };
+    let response = tokio::select! { response = hold => response.unwrap(), never = revoke => never };
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_eq!(response.status(), StatusCode::UNAUTHORIZED);
 }
 
 async fn delete(client: &Client, path: &str) -> Result<(), Error> {

@@ -155,8 +155,12 @@ pub(super) async fn admit(
         let response = next.run(request).await;
         allowance.reserve(response.body().size_hint().lower()).await.map(|()| response)
     };
-    let mut withdrawn =
-        Box::pin(until_withdrawn(service.clone(), secret, guard.clone(), connection.clone()));
+    let mut withdrawn = Box::pin(until_withdrawn(
+        service.clone(),
+        secret.clone(),
+        guard.clone(),
+        connection.clone(),
+    ));
     let mut outcome = tokio::select! {
         outcome = handle => outcome,
         refusal = &mut withdrawn => Err(refusal),
@@ -167,7 +171,11 @@ pub(super) async fn admit(
         && let (Err(refusal), Some(Subject::Recording(id))) = (&outcome, subject)
         && !matches!(refusal.code, ErrorCode::Busy | ErrorCode::Unavailable)
     {
-        outcome = service.note_refusal(&token, id, connection.sender).await.and(outcome);
+        outcome = tokio::select! {
+            noted = service.note_refusal(&token, id, connection.sender) => noted.and(outcome),
+            // The store may be slow, and a token that has ended has ended for the copy too.
+            refusal = until_withdrawn(service.clone(), secret, None, connection.clone()) => Err(refusal),
+        };
     }
     let response = outcome.into_response();
     entry.finish(response.status()).await;
