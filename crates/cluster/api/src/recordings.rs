@@ -91,7 +91,6 @@ pub struct Heartbeat {
     pub period_milliseconds: u64,
 }
 
-/// What comparing the catalog with the store led to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ManifestOptions {
@@ -99,6 +98,7 @@ pub struct ManifestOptions {
     pub last: Option<bool>,
 }
 
+/// What comparing the catalog with the store led to.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Rebuild {
     pub restored: Vec<SavedRecording>,
