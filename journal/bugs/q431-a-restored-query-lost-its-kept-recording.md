@@ -6,7 +6,7 @@ After a backup, the loss of etcd and a restore, it failed at once as `bad_record
 **The cause.** Only the keys under `catalog/kept/` lead a query to such a folder. A backup left them out with the rest of the catalog, and no rebuild makes them.
 
 **The fix.** A backup has those keys, ahead of the queries. The cleaner releases any whose folder is gone by then.
-[Q510](q510-the-cleaner-came-before-the-restore.md) keeps the folder until then. But the deletion may come after the backup. Such a query cannot go on, and now says why: `unknown_recording`.
+[Q510](q510-the-cleaner-came-before-the-restore.md) keeps the folder until then. [Q517](q517-a-deletion-after-the-backup.md) covers a deletion after the backup. A query whose bytes are gone all the same now says why: `unknown_recording`.
 
 **The tests.** `what_is_kept_for_a_running_query_is_restored_before_the_query` (`etcd/backup.rs`), `what_a_backup_keeps_of_a_folder_that_is_gone_is_released` (`claims.rs`),
 and `a_query_that_outlasts_its_deleted_recording_does_not_call_that_damaged` (`stored_answers.rs`).

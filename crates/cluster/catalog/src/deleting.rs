@@ -15,13 +15,19 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 
 use crate::repeats::Wish;
-use crate::state::{Folder, KEPT, Seen, Stage, kept_key, length_key, pins_key, present, unpinned};
-use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, UploadId, User, layout};
+use crate::state::{
+    Folder, KEPT, Seen, Stage, encode, kept_key, length_key, pins_key, present, put, unpinned,
+};
+use crate::{
+    ATTEMPTS_MAX, Catalog, Choice, Entry, Error, Length, UploadId, User, claim_of, layout,
+};
 
 /// Far longer than any client goes on repeating a request.
 const DELETION_REMEMBERED_FOR: Duration = Duration::from_secs(86_400);
 /// How long a kept folder stays once etcd has lost it. Nothing tells whether a backup will ever come.
 const BACKUP_AWAITED_FOR: Duration = Duration::from_secs(7 * 86_400);
+/// They are entered again in one transaction, and etcd allows 128 operations.
+const LENGTHS_IN_NOTICE_MAX: usize = 120;
 
 impl Catalog {
     /// Removes one claim, with all its lengths. Once this returns, no query begins on it and no rebuild
@@ -172,16 +178,25 @@ impl Catalog {
 
     /// Only for a folder that has its tombstone.
     pub(crate) async fn store_notice_if_kept(&self, folder: UploadId) -> Result<(), Error> {
-        if self.kept_folders().await?.contains(&folder) {
-            self.store.put(&folder.kept_notice(), PutPayload::new()).await?;
+        let kept = self.etcd.list(KEPT).await?;
+        let own = kept.iter().filter(|kept| claim_of(kept) == Some(folder));
+        let lengths = own.take(LENGTHS_IN_NOTICE_MAX).map(|kept| Ok(Seen::decode(kept)?.value));
+        let lengths = lengths.collect::<Result<Vec<Length>, Error>>()?;
+        if !lengths.is_empty() {
+            self.store.put(&folder.kept_notice(), encode(&lengths).into()).await?;
         }
         Ok(())
     }
 
-    /// For a folder that etcd does not know. Zero unless it was kept for queries.
-    pub(crate) async fn end_of_wait_for_backup(&self, folder: UploadId) -> Result<u64, Error> {
-        let notice = self.head(&folder.kept_notice()).await?;
-        Ok(notice.map_or(0, |_| unix_seconds() + BACKUP_AWAITED_FOR.as_secs()))
+    /// For a folder that etcd does not know: until when it is to be kept, and the changes that lead
+    /// queries to it again. A backup may be older than the deletion, and so lack those keys.
+    pub(crate) async fn keep_again(&self, folder: UploadId) -> Result<(u64, Vec<TxnOp>), Error> {
+        let Some(notice) = self.read(&folder.kept_notice()).await? else {
+            return Ok((0, Vec::new()));
+        };
+        let lengths: Vec<Length> = serde_json::from_slice(&notice).unwrap_or_default();
+        let changes = lengths.iter().map(|length| put(kept_key(length.id, folder), length));
+        Ok((unix_seconds() + BACKUP_AWAITED_FOR.as_secs(), changes.collect()))
     }
 
     /// Gives up what a doomed folder has kept for queries. False if some query still needs it, or may again.

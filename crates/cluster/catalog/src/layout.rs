@@ -9,7 +9,7 @@
 //! recordings/UPLOAD/has-tails                notice that some chunks belong to an earlier length alone
 //! recordings/UPLOAD/tails/chunks/HASH        a second copy of each of those
 //! recordings/UPLOAD/tails/RECORDING          which of them that length has
-//! recordings/UPLOAD/kept                     notice that queries have needed the folder since its deletion
+//! recordings/UPLOAD/kept                     the lengths that queries have needed since its deletion
 //! labels/UPLOAD/VERSION                      its label, from the time that it is saved
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that

@@ -231,12 +231,13 @@ impl Catalog {
         let label = self.read(&name.label()).await?;
         // A recording is worth more than its label.
         let label = label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
+        let (kept_until_unix_seconds, changes) = self.keep_again(name).await?;
         let folder = Folder {
             may_be_acknowledged: !self.manifests_in(name).await?.is_empty(),
-            kept_until_unix_seconds: self.end_of_wait_for_backup(name).await?,
+            kept_until_unix_seconds,
             ..Folder::new(None, label)
         };
-        self.register(name, &folder, Room::default()).await.map(drop)
+        self.register(name, &folder, Room { changes, ..Room::default() }).await.map(drop)
     }
 
     /// Catches up with a deletion that only the store remembers.

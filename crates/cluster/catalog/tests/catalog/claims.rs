@@ -192,14 +192,14 @@ async fn a_kept_folder_outlasts_the_loss_of_etcd_but_not_for_ever() {
     let folder = sample.upload(catalog).await.unwrap().folder;
     apply(pin(sample.id, "q", "eve")).await;
     catalog.delete(sample.id, None, &user("ada")).await.unwrap();
-    let kept = etcd.list("/contrail/catalog/kept/").await.unwrap().remove(0);
     fixture.restore(Vec::new()).await;
 
-    // The cleaner comes before the restoration, and between any two of its writes.
-    for restored in [TxnOp::put(kept.key(), kept.value(), None), pin(sample.id, "q", "eve")] {
+    // The cleaner comes first, and the backup is from before the deletion.
+    for _ in 0..2 {
         assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
-        apply(restored).await;
     }
+    apply(pin(sample.id, "q", "eve")).await;
+    assert!(matches!(catalog.read_manifest(sample.id).await, Err(Error::UnknownRecording(_))));
     assert_eq!(catalog.list().await.unwrap(), []);
     let cache = tempfile::tempdir().unwrap();
     let chunks = ChunkCache::open(cache.path().into(), 0, 0);
