@@ -7,6 +7,8 @@ but the run stayed unlisted and its other lengths unreadable. Its recorder could
 
 **Fix.** A copy also mends those of its owner's folders that a rebuild has left out, if the store says that they have its length. It then enters them, so they keep their names.
 
+**What it missed at first.** A tester of this fix uploaded the run's end under the run's own name. That resumes the very folder, whose earlier lengths then stayed unknown until the next rebuild. They are now entered at once.
+
 **Test.** `mending.rs` `so_it_does_one_that_a_rebuild_has_left_out`.
 
 **Cost.** The end of an upload reads the whole list of claims, as its beginning does.

@@ -197,7 +197,7 @@ impl Catalog {
         let mut label = state.label.clone();
         // Version 0.1.0 saved labels without giving them a version.
         while match label.version > 0 || state.may_be_acknowledged {
-            true => self.etcd.get(&name_key(&label.name)).await?.is_some(),
+            true => label.name.is_empty() || self.etcd.get(&name_key(&label.name)).await?.is_some(),
             false => self.is_taken(&label.name).await?,
         } {
             label.name += &folder.name_suffix();

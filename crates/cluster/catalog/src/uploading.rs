@@ -373,6 +373,13 @@ impl Catalog {
             None => self.commit_with_copies(upload, own, contents).await?,
         };
         if entry.is_some() {
+            // A rebuild may have left the folder out, with its lengths. One that is unreadable fails no upload.
+            if own.value.may_be_acknowledged
+                && let Err(error @ (Error::Store(_) | Error::Etcd(_))) =
+                    self.restore_lengths(upload).await
+            {
+                return Err(error);
+            }
             self.remove(others.continued).await?;
             if let Some(chunk) = lost_chunk {
                 return Err(Error::DamagedRun { upload, chunk });

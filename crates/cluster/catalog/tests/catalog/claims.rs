@@ -116,6 +116,22 @@ async fn so_does_one_whose_label_has_no_version() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_claim_whose_label_is_lost_gets_a_name_from_a_rebuild() {
+    let fixture = Fixture::start().await;
+    let Fixture { catalog, store, .. } = &fixture;
+    let claim = Sample::new(1).upload(catalog).await.unwrap();
+    let (folder, version) = (claim.folder, claim.label.version);
+    for label in
+        [format!("labels/{folder}/{version:020}"), format!("recordings/{folder}/label.json")]
+    {
+        store.delete(&label.into()).await.unwrap();
+    }
+    fixture.restore(Vec::new()).await;
+    catalog.rebuild().await.unwrap();
+    assert!(catalog.describe(claim.length.id).await.unwrap().label.name.starts_with('~'));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_saved_folder_holds_only_what_its_manifest_names() {
     let fixture = Fixture::start().await;
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));
