@@ -169,7 +169,10 @@ pub(super) async fn admit(
     // Its sender takes this for the answer, while an earlier copy may still be on its way.
     if is_unnamed_change
         && let (Err(refusal), Some(Subject::Recording(id))) = (&outcome, subject)
-        && !matches!(refusal.code, ErrorCode::Busy | ErrorCode::Unavailable)
+        && !matches!(
+            refusal.code,
+            ErrorCode::Busy | ErrorCode::Unavailable | ErrorCode::Unauthenticated
+        )
     {
         outcome = tokio::select! {
             noted = service.note_refusal(&token, id, connection.sender) => noted.and(outcome),
