@@ -9,6 +9,9 @@ and still has fewer members than before. A restarted node has a new ID, so only 
 
 **Test.** `losses.rs` `no_graph_is_stored_as_too_large_while_a_member_is_away`, which failed before.
 
+**What it broke at first.** A tester of this fix killed the only node of a cluster. The next start counted its own predecessor as away, so a link that fitted nowhere waited 30 s and stored no verdict.
+A dead node whose successor is a member is no longer missed (`a_dead_node_whose_successor_is_a_member_is_not_missed`).
+
 **Cost.** For ten minutes after a cluster has shrunk, each query that lacks a graph which fits in no node's memory may start another link.
 
 **Limits.** The verdict is still stored if the large node stays away for longer, if a smaller one joins in its place, or if the coordinator never knew it ([W502](w502-a-departure-that-nobody-saw.md)).

@@ -27,8 +27,9 @@ impl Departures {
     }
 
     /// For a dead or silent node. It may have left before this node ever read the list.
+    /// One whose successor is listed, as is this node's own predecessor, is not missed.
     pub(crate) fn note_suspect(&mut self, id: NodeId, members: &[Member], now: Tick) {
-        if members.iter().all(|member| member.id != id) {
+        if members.iter().all(|member| !member.id.has_name_of(id)) {
             let member = Member { id, cores: 1 };
             self.note(Departure { member, at: now, members_before: members.len() + 1 });
         }
@@ -54,5 +55,22 @@ impl Departures {
 
     fn note(&mut self, departure: Departure) {
         self.0.entry(departure.member.id).or_insert(departure);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dead_node_whose_successor_is_a_member_is_not_missed() {
+        let id = |name: u64, start: u64| NodeId(name << 48 | start);
+        let (members, mut departures) =
+            ([Member { id: id(1, 2), cores: 1 }], Departures::default());
+        for dead in [id(1, 1), id(2, 1)] {
+            departures.note_suspect(dead, &members, Tick::default());
+        }
+        let missed = departures.missed(&members, <[Member]>::to_vec);
+        assert_eq!(Vec::from_iter(missed.iter().map(|one| one.member.id)), [id(2, 1)]);
     }
 }
