@@ -448,6 +448,37 @@ fn a_query_whose_replays_each_quick_query_kills_still_ends_beside_a_link() {
     });
 }
 
+/// In the same 20 s, beside the same two quick queries a second.
+#[test]
+fn so_does_one_whose_replays_each_need_much_memory() {
+    let is_answered_with = |percent: u64, seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        (cluster.pace.restore, cluster.pace.best_luck) = (Duration::from_millis(50), 1.0);
+        let (parts, strategy) = ([[0.0, 0.1], [0.9, 1.0]], Strategy::Backward);
+        let asked = spanning(&mut cluster).question_between(parts, Policy::Data, strategy).unwrap();
+        let bytes = Limits::new(1, 800, 0).task_memory_bytes() / 100 * percent;
+        cluster.replay_appetites.insert(asked.job.series, bytes);
+        let mut quick = subject(&mut cluster, 4).whole_question(Policy::Data, strategy);
+        cluster.pace.replay = seconds(200);
+        let linked = question(&spanning(&mut cluster), 0);
+        cluster.link(nodes[1], &linked, u64::MAX);
+        cluster.run_for(seconds(3));
+        cluster.pace.replay = seconds(7);
+        let query = cluster.submit(nodes[0], &asked);
+        cluster.pace.replay = Duration::from_millis(100);
+        for &node in nodes.iter().cycle().take(40) {
+            quick = quick.about_twin(&mut cluster.random);
+            cluster.submit(node, &quick);
+            cluster.run_for(5 * TICK);
+        }
+        cluster.ending(query) == Some(Ending::Answered)
+    };
+    assert!((0..2).all(|seed| is_answered_with(30, seed)));
+    open_bug("Q520", "it is still running", || {
+        assert!((0..2).all(|seed| is_answered_with(60, seed)), "it is still running")
+    });
+}
+
 /// The wait of an accepted query alone, and beside later narrow ones.
 fn waits_of_a_replay_of(replay: Duration, seed: u64) -> [Duration; 2] {
     [0, 4].map(|count| {
