@@ -11,22 +11,22 @@ The main job stayed within the old range, and small uploads take longer. So did 
     same="--keep kept --seed 70105 --oracle-up-to 1 --cold-checks-for 2 --timeout 30"
     contrail-bench mix $same --instructions 1.5e9 --queries 54 --rate 90 --fault-every 20
 
-| seconds | `0bf8981` | `9cb9818` |
+| seconds | `0bf8981` | `b1ccacb` |
 |---|---|---|
-| narrow (33), median | 0.127 (0.118 to 0.147) | 0.144 (0.120 to 0.191) |
-| narrow, p99, which is the longest | 6.8 (6.4 to 7.8) | 7.3 (6.3 to 9.0) |
-| narrow, core-seconds a query | 6.3 (5.8 to 6.7) | 5.4 (4.8 to 6.4) |
-| window (6), median | 0.18 (0.13 to 0.19) | 0.16 (0.13 to 0.16) |
-| channel (3), median | 5.2 (4.2 to 6.4) | 5.2 (4.6 to 5.2) |
-| all-to-all (1) | 4.5 (4.2 to 4.8) | 4.4 (3.8 to 4.8) |
-| `index` (11), median | 1.4 (1.1 to 3.4) | 1.3 (1.3 to 1.6) |
-| all 54, core-seconds a query | 11.1 (11.0 to 13.4) | 11.5 (10.5 to 11.6) |
+| narrow (33), median | 0.125 (0.118 to 0.144) | 0.119 (0.114 to 0.126) |
+| narrow, p99, which is the longest | 7.5 (6.6 to 8.4) | 6.5 (3.8 to 6.7) |
+| narrow, core-seconds a query | 5.9 (5.0 to 5.9) | 5.1 (4.6 to 5.9) |
+| window (6), median | 0.14 (0.14 to 0.54) | 0.21 (0.15 to 0.53) |
+| channel (3), median | 4.3 (4.2 to 5.1) | 4.0 (3.8 to 4.3) |
+| all-to-all (1) | 3.7 (3.7 to 4.5) | 4.0 (3.5 to 4.2) |
+| `index` (11), median | 1.4 (1.4 to 2.1) | 1.4 (1.1 to 1.5) |
+| all 54, core-seconds a query | 10.9 (10.8 to 12.6) | 11.0 (10.7 to 11.7) |
 | refused; failed | 0; 0 | 0; 0 |
-| a new cluster's first upload, 4 MiB | 0.21 (0.21 to 0.22) | **0.38** (0.33 to 0.41) |
-| its third | 0.17 (0.16 to 0.17) | **0.28** (0.26 to 0.28) |
+| a new cluster's first upload, 4 MiB | 0.18 (0.18 to 0.19) | **0.40** (0.39 to 0.42) |
+| its third | 0.15 (0.15 to 0.16) | **0.27** (0.27 to 0.29) |
 
-Each run met two faults. Other work on the host disturbed the first run of both, so the ranges are wide. Three earlier comparisons, at `0d41cd0b`, `29b32bb` and `4f5adce`, had channel queries at 4.7, 4.2 and 3.5 s
-against 3.3, 3.2 and 3.7, and the narrow median a tenth longer, as here.
+Each run met two faults. Other work on the host disturbed one run of each, so the ranges are wide. Four earlier comparisons, at `0d41cd0b`, `29b32bb`, `4f5adce` and `9cb9818`, had channel queries at 4.7, 4.2, 3.5 and 5.2 s
+against 3.3, 3.2, 3.7 and 5.2, and the narrow median about a tenth longer.
 
 The following was timed only at `0d41cd0b`, on a new cluster. The tails of W160 and L165, the votes of L41, the checks of L9 and the watch of S111 came later.
 
