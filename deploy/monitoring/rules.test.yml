@@ -58,6 +58,21 @@ tests:
               summary: storage-0 is far slower than its peers, and the store does without it.
               runbook: a storage host is slower than its peers
 
+  - name: objects that stay unfound, while the lead passes to another monitor
+    interval: 1m
+    input_series:
+      - { series: 'contrail_process_alarm{name="monitor-0",role="monitor"}', values: 0x4 1x1 0x10 }
+      - { series: 'contrail_process_alarm{name="monitor-1",role="monitor"}', values: 0x6 1x10 }
+    alert_rule_test:
+      - { alertname: ContrailDataInDanger, eval_time: 6m, exp_alerts: [] }
+      - alertname: ContrailDataInDanger
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { role: monitor, severity: critical }
+            exp_annotations:
+              summary: Stored data is damaged or out of reach. `contrail cluster status` on the hosts with the role monitor says what it needs.
+              runbook: objects are unfound
+
   - name: one monitor of three, and then two
     interval: 1m
     input_series:

@@ -32,6 +32,14 @@ groups:
           summary: "{{ $value }} storage hosts are down. From three on, uploads may be refused and reads may wait."
           runbook: two storage hosts die; three or more die
 
+      - alert: ContrailDataInDanger
+        expr: max by (role) (contrail_process_alarm) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Stored data is damaged or out of reach. `contrail cluster status` on the hosts with the role {{ $labels.role }} says what it needs."
+          runbook: objects are unfound
+
       - alert: ContrailQuorumLost
         expr: avg by (role) (name_role:contrail_process_ready:seen{role=~"etcd|monitor"}) <= 0.5
         for: 1m

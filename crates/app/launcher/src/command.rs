@@ -244,18 +244,31 @@ fn write_table(statuses: &[Status]) -> String {
 }
 
 fn write_metrics(statuses: &[Status]) -> String {
-    let gauge = |state: State, help: &str| {
-        let metric = format!("contrail_process_{state:?}").to_lowercase();
+    let gauge = |name: &str, holds: fn(&Status) -> bool, help: &str| {
+        let metric = format!("contrail_process_{name}");
         let sample = |status: &Status| {
-            let (name, role, value) = (&status.name, status.role, u8::from(status.state == state));
+            let (name, role, value) = (&status.name, status.role, u8::from(holds(status)));
             format!("{metric}{{name=\"{name}\",role=\"{role}\"}} {value}\n")
         };
         let samples: String = statuses.iter().map(sample).collect();
         format!("# HELP {metric} {help}\n# TYPE {metric} gauge\n{samples}")
     };
-    gauge(State::Ready, "1 while the process is ready.")
-        + &gauge(State::Waiting, "1 while the process is held back until others are there.")
-        + &gauge(State::Slow, "1 while a storage daemon is out of service for being slow.")
+    gauge("ready", |it| it.state == State::Ready, "1 while the process is ready.")
+        + &gauge(
+            "waiting",
+            |it| it.state == State::Waiting,
+            "1 while the process is held back until others are there.",
+        )
+        + &gauge(
+            "slow",
+            |it| it.state == State::Slow,
+            "1 while a storage daemon is out of service for being slow.",
+        )
+        + &gauge(
+            "alarm",
+            |it| it.alarm,
+            "1 while it knows of data that is damaged or out of reach.",
+        )
 }
 
 fn init(file: &Path, folder: &Path) -> Result<()> {

@@ -34,6 +34,8 @@ pub struct Status {
     pub state: State,
     /// What it waits for, why it went down, or that it is full.
     pub detail: String,
+    /// Whether `detail` tells of a trouble that only an operator can end.
+    pub alarm: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ pub(crate) struct Progress {
     pub daemon: Option<u32>,
     pub state: State,
     pub detail: String,
+    pub alarm: Option<String>,
 }
 
 /// A request to a supervisor, left as an empty file.
@@ -131,6 +134,7 @@ impl Process {
         let state = if is_up { progress.state } else { State::Down };
         let detail = if state == progress.state { progress.detail } else { String::new() };
         let warning = crate::ceph::space_warning(self).filter(|_| state == State::Ready);
+        let alarm = progress.alarm.filter(|_| state == State::Ready);
         Status {
             name: self.name.clone(),
             role: self.role,
@@ -140,7 +144,8 @@ impl Process {
             address: self.host().address().to_owned(),
             namespace: self.host().namespace.clone(),
             state,
-            detail: warning.unwrap_or(detail),
+            alarm: alarm.is_some(),
+            detail: alarm.or(warning).unwrap_or(detail),
         }
     }
 

@@ -121,6 +121,13 @@ impl Supervisor {
         }
     }
 
+    /// Tells `status`, and so the alerts, of a trouble that only an operator can end.
+    pub(crate) fn set_alarm(&self, alarm: Option<String>) {
+        if self.update(|progress| progress.alarm.clone_from(&alarm)) {
+            self.note(alarm.as_deref().unwrap_or("the alarm is withdrawn"));
+        }
+    }
+
     pub(crate) fn note(&self, message: &str) {
         write_note(&self.log, message);
     }

@@ -1,6 +1,7 @@
 //! Checks on every placement group. A manager would know at once, but needs Python. Without one,
 //! each group must be asked, which also means that only living daemons answer.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use anyhow::{Result, ensure};
 use serde::Deserialize;
 
 use super::Session;
-use super::map::Map;
+use super::map::{Map, Tree};
 use super::rados::at_once;
 
 const QUESTIONS_AT_ONCE: usize = 8;
@@ -17,7 +18,7 @@ const MAP_LAG_LIMIT: Duration = Duration::from_secs(3);
 const MAP_LAG_PAUSE: Duration = Duration::from_millis(50);
 
 /// A placement group, as the daemon that leads it sees it.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 pub(super) struct Group {
     /// Such as `active+undersized+degraded`.
     state: String,
@@ -27,12 +28,12 @@ pub(super) struct Group {
     info: Info,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 struct Info {
     stats: Statistics,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 struct Statistics {
     /// The daemons that lack no object. Ceph leaves it empty while the group is clean.
     avail_no_missing: Vec<String>,
@@ -43,14 +44,22 @@ impl Group {
         self.state.split('+').any(|each| each == state)
     }
 
-    /// Those of the daemons that serve the group which hold every object of it.
-    fn full_copies(&self) -> Vec<i32> {
+    pub(super) fn has_unfound(&self) -> bool {
+        self.is("recovery_unfound") || self.is("backfill_unfound")
+    }
+
+    /// The hosts whose daemons serve the group, and hold every object of it.
+    ///
+    /// Ceph also lets a store that was set aside serve. That has no place under a host, and shares its
+    /// machine with another daemon.
+    fn full_copies<'a>(&self, tree: &'a Tree) -> BTreeSet<&'a str> {
         // Until then, nobody knows which objects there should be.
         if !self.is("active") && !self.is("peered") {
-            return Vec::new();
+            return BTreeSet::new();
         }
         let is_full = |id: &&i32| self.info.stats.avail_no_missing.contains(&id.to_string());
-        self.acting.iter().filter(|id| self.is("clean") || is_full(id)).copied().collect()
+        let daemons = self.acting.iter().filter(|id| self.is("clean") || is_full(id));
+        daemons.filter_map(|&id| tree.host_of(id)).collect()
     }
 }
 
@@ -60,22 +69,24 @@ pub(super) fn check_all_copies(session: &Session) -> Result<()> {
     check(session, &Map::read(session)?, "not all copies are in place", is_whole)
 }
 
-/// Succeeds if every object is on at least `copies` daemons that are up in `map` or later.
+/// Succeeds if every object is on at least `copies` hosts whose daemons are up in `map` or later.
 pub(super) fn check_full_copies(session: &Session, map: &Map, copies: usize) -> Result<()> {
-    let problem = format!("some objects may be on fewer than {copies} running daemons");
-    check(session, map, &problem, |group| group.full_copies().len() >= copies)
+    let problem = format!("some objects may be on fewer than {copies} running hosts");
+    let tree = Tree::read(session)?;
+    check(session, map, &problem, |group| group.full_copies(&tree).len() >= copies)
 }
 
-/// The same, if the daemon `id` does not count.
+/// The same, if the host of the daemon `id` does not count.
 pub(super) fn check_full_copies_without(
     session: &Session,
     map: &Map,
     id: i32,
     copies: usize,
 ) -> Result<()> {
-    let problem = format!("some objects may be on fewer than {copies} other daemons");
-    let others = |group: &Group| group.full_copies().iter().filter(|&&other| other != id).count();
-    check(session, map, &problem, |group| others(group) >= copies)
+    let problem = format!("some objects may be on fewer than {copies} other hosts");
+    let tree = Tree::read(session)?;
+    let own = BTreeSet::from_iter(tree.host_of(id));
+    check(session, map, &problem, |group| (&group.full_copies(&tree) - &own).len() >= copies)
 }
 
 /// Succeeds if each group `holds` at `map` or later.
@@ -111,5 +122,21 @@ fn ask(session: &Session, name: &str, epoch_min: u64) -> Result<Group> {
         }
         ensure!(started.elapsed() < MAP_LAG_LIMIT, "placement group {name} goes by an old map");
         thread::sleep(MAP_LAG_PAUSE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn copies_are_counted_by_host() {
+        let hosts = json!([{ "name": "a", "children": [0, 1] }, { "name": "b", "children": [2] }]);
+        let tree: Tree = from_value(json!({ "nodes": hosts })).unwrap();
+        let group =
+            Group { state: "active+clean".into(), acting: vec![0, 1, 2, 3], ..Group::default() };
+        assert_eq!(group.full_copies(&tree), ["a", "b"].into());
     }
 }

@@ -104,11 +104,34 @@ fn period(map: &Outline, tree: &Tree) -> Period {
     let daemons = Vec::from_iter(map.up().map(|daemon| daemon.id));
     let placed = Vec::from_iter(map.members.iter().filter(|daemon| daemon.is_in));
     let hosts = placed.iter().filter(|daemon| tree.host_of(daemon.id).is_some()).count();
+    // A stand-in that has no place may share its machine with another member.
+    let unplaced = daemons.iter().filter(|&&id| tree.host_of(id).is_none()).count();
+    let stand_ins = map.fewest_stand_ins.map(|count| count.saturating_sub(unplaced));
     let fewest_members = match placed.iter().all(|daemon| daemon.is_up) {
-        true => map.fewest_stand_ins.unwrap_or(hosts).min(hosts),
+        true => stand_ins.unwrap_or(hosts).min(hosts),
         false => 0,
     };
     let copies =
         map.pools.iter().map(|pool| (fewest_members as u32).max(pool.min_size).min(pool.size));
     Period { epoch: map.epoch, daemons, copies: copies.min().unwrap_or(0) as usize }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::outlines::{Member, PoolKind};
+    use super::*;
+
+    #[test]
+    fn a_stand_in_without_a_host_is_no_witness_of_its_own() {
+        let hosts = [0, 1, 2, 3].map(|id| json!({ "name": id.to_string(), "children": [id] }));
+        let tree = serde_json::from_value(json!({ "nodes": hosts })).unwrap();
+        let member = |id| Member { id, is_up: true, is_in: true, up_from: 1, up_thru: 1 };
+        let map = |daemons| Outline {
+            members: (0..daemons).map(member).collect(),
+            fewest_stand_ins: Some(4),
+            pools: [PoolKind { crush_rule: 0, min_size: 3, size: 4 }].into(),
+            ..Outline::default()
+        };
+        assert_eq!([4, 5].map(|daemons| period(&map(daemons), &tree).copies), [4, 3]);
+    }
 }

@@ -29,6 +29,7 @@ mod space;
 mod storage;
 mod stores;
 mod tallies;
+mod troubles;
 mod turns;
 mod upkeep;
 mod view;
@@ -69,6 +70,8 @@ const DAEMON_SOCKET: &str = "daemon.socket";
 const DAEMON_ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// Busy monitors can hold several elections in a row, and one outlasts a call.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(60);
+/// An operator's commands that go to the daemon that leads a placement group, and not to the monitors.
+const GROUP_COMMANDS: [&str; 3] = ["query", "list_unfound", "mark_unfound_lost"];
 
 /// The configuration and keys with which one process's programs reach the cluster.
 #[derive(Clone, Debug)]
@@ -223,10 +226,20 @@ pub(crate) fn operator_command_once(
         request[name] = match name {
             "ids" => json!(value.split(',').collect::<Vec<_>>()),
             "val" => json!(value),
+            // Or the group 7.10 would be taken for the number 7.1.
+            "pgid" => json!(value.trim_matches('"')),
             _ => serde_json::from_str(value).unwrap_or(json!(value)),
         };
     }
-    connect_as_operator(site)?.command(&request, "")
+    let session = connect_as_operator(site)?;
+    if GROUP_COMMANDS.contains(&command) {
+        let group = request["pgid"].as_str().map(str::to_owned);
+        let group = group.with_context(|| Misuse(format!("`{command}` needs pgid=GROUP")))?;
+        // The library must know the daemon that is asked.
+        session.catch_up()?;
+        return session.command_group(&group, request);
+    }
+    session.command(&request, "")
 }
 
 fn connect_as_operator(site: &Site) -> Result<Session> {

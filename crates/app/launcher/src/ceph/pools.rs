@@ -17,7 +17,7 @@ use crate::etcd;
 use crate::process::State;
 use crate::supervisor::{POLL, Supervisor};
 
-const DATA_POOL: &str = "default.rgw.buckets.data";
+pub(super) const DATA_POOL: &str = "default.rgw.buckets.data";
 const INDEX_POOL: &str = "default.rgw.buckets.index";
 /// The other pools that a gateway uses. They hold little.
 const SMALL_POOLS: [&str; 6] = [

@@ -36,7 +36,7 @@ const WAITING_CHECK_PERIOD: Duration = Duration::from_secs(1);
 const FILLING: &str = "filling: some objects may still lack a copy";
 const SIDELINED: &str = "slower than its peers: the store does without it until it is well";
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
-/// Stores that were set aside are offered if objects still lack copies after this time.
+/// Stores that were set aside are offered once objects have lacked those copies for this long.
 const OFFER_PATIENCE: Duration = Duration::from_secs(8);
 
 struct Storage<'a> {
@@ -53,7 +53,8 @@ struct Started<'a> {
 
 /// The time after a start in which objects still lack copies.
 struct Filling {
-    began: Instant,
+    /// Since when the stores that were set aside may have been needed.
+    needed_since: Instant,
     next_check: Instant,
     set_aside: Option<Vec<(Helper, Applicant)>>,
 }
@@ -140,10 +141,13 @@ impl<'a> Storage<'a> {
             if started.elapsed() > REPLACEMENT_PATIENCE {
                 return Ok(false);
             }
-            let session = self.connect()?;
-            groups::check_full_copies(&session, &Map::read(&session)?, COPIES_ELSEWHERE_MIN)?;
-            Ok(true)
+            self.check_copies_elsewhere().map(|()| true)
         })
+    }
+
+    fn check_copies_elsewhere(&self) -> Result<()> {
+        let session = self.connect()?;
+        groups::check_full_copies(&session, &Map::read(&session)?, COPIES_ELSEWHERE_MIN)
     }
 
     fn start(&self, store: &Store, standing: Standing) -> Result<Started<'a>> {
@@ -252,13 +256,23 @@ impl<'a> Storage<'a> {
             return true;
         }
         filling.next_check = Instant::now() + FILL_CHECK_PERIOD.max(crowd.rest());
-        if filling.began.elapsed() > OFFER_PATIENCE && filling.set_aside.is_none() {
-            let offered = stores::offer_those_set_aside(self.supervisor, self.setup);
-            let note =
-                |error: &_| self.supervisor.note(&format!("cannot offer a store: {error:#}"));
-            filling.set_aside = offered.inspect_err(note).ok();
+        if let Err(error) = self.offer_while_needed(filling) {
+            self.supervisor.note(&format!("cannot offer a store: {error:#}"));
         }
         false
+    }
+
+    /// Ceph counts a daemon on a store that was set aside like any other, and so could take a write
+    /// on two machines. So such a store runs only while the proof is gone on which it was set aside.
+    fn offer_while_needed(&self, filling: &mut Filling) -> Result<()> {
+        let set_aside = stores::set_aside(self.setup)?;
+        if set_aside.is_empty() || self.check_copies_elsewhere().is_ok() {
+            (filling.needed_since, filling.set_aside) = (Instant::now(), None);
+        } else if filling.needed_since.elapsed() > OFFER_PATIENCE && filling.set_aside.is_none() {
+            let offer = |store| stores::offer(self.supervisor, self.setup, store);
+            filling.set_aside = Some(set_aside.iter().map(offer).collect::<Result<_>>()?);
+        }
+        Ok(())
     }
 
     fn report_waiting(&self, reason: &str) {
@@ -284,7 +298,7 @@ impl Started<'_> {
 impl Filling {
     fn new() -> Filling {
         Filling {
-            began: Instant::now(),
+            needed_since: Instant::now(),
             next_check: Instant::now() + FILL_CHECK_PERIOD,
             set_aside: None,
         }

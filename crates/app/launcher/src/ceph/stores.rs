@@ -29,7 +29,8 @@ const ASIDE_PREFIX: &str = "damaged-before-";
 /// Written last, so that a store which lacks it was never finished.
 const IDENTITY_FILE: &str = "identity.toml";
 const UNTRIED_MARK: &str = "untried";
-/// With these, a daemon joins without a place of its own, and Ceph gives it nothing to keep.
+/// With these, a daemon joins without a place of its own. Ceph still has it serve a group that is
+/// short of daemons.
 const UNPLACED: [&str; 2] =
     ["--osd-crush-update-on-start=false", "--osd-class-update-on-start=false"];
 /// librados aborts its process if a daemon leaves the map while a question waits to be sent to it
@@ -85,33 +86,34 @@ fn check_joined(setup: &Setup) -> Result<()> {
     Ok(())
 }
 
-/// Starts a daemon on each store that was set aside, so that Ceph can fetch what only those hold.
-/// One that is truly damaged ends at once.
-pub(super) fn offer_those_set_aside(
-    supervisor: &Supervisor,
-    setup: &Setup,
-) -> Result<Vec<(Helper, Applicant)>> {
-    let mut helpers = Vec::new();
+/// The stores that were set aside, and still say whose they are.
+pub(super) fn set_aside(setup: &Setup) -> Result<Vec<Store>> {
+    let mut stores = Vec::new();
     // Somebody may have copied a store back, and no daemon may run twice.
     let mut ids = HashSet::<i32>::from_iter(Store::open(&folder(setup)).map(|own| own.identity.id));
     for entry in fs::read_dir(setup.process.data())? {
         let entry = entry?;
-        let is_aside = entry.file_name().to_string_lossy().starts_with(ASIDE_PREFIX);
-        if is_aside
-            && let Some(store) = Store::open(&entry.path())
-            && ids.insert(store.identity.id)
-        {
-            supervisor.note(&format!("offering Ceph what is in {}", store.folder.display()));
-            let (id, session) = (store.identity.id, setup.connect(ADMINISTRATOR)?);
-            let socket = format!("aside-{id}.socket");
-            let applicant = Applicant::new(&session, id, Standing::Lost, &socket)?;
-            let mut command =
-                store.command(setup, setup.daemon_with_socket("ceph-osd", &socket))?;
-            command.args(UNPLACED);
-            helpers.push((supervisor.spawn_helper(command)?, applicant));
+        if entry.file_name().to_string_lossy().starts_with(ASIDE_PREFIX) {
+            stores.extend(Store::open(&entry.path()).filter(|store| ids.insert(store.identity.id)));
         }
     }
-    Ok(helpers)
+    Ok(stores)
+}
+
+/// Starts a daemon on a store that was set aside, so that Ceph can fetch what only that holds.
+/// If it is truly damaged, the daemon ends at once.
+pub(super) fn offer(
+    supervisor: &Supervisor,
+    setup: &Setup,
+    store: &Store,
+) -> Result<(Helper, Applicant)> {
+    supervisor.note(&format!("offering Ceph what is in {}", store.folder.display()));
+    let (id, session) = (store.identity.id, setup.connect(ADMINISTRATOR)?);
+    let socket = format!("aside-{id}.socket");
+    let applicant = Applicant::new(&session, id, Standing::Lost, &socket)?;
+    let mut command = store.command(setup, setup.daemon_with_socket("ceph-osd", &socket))?;
+    command.args(UNPLACED);
+    Ok((supervisor.spawn_helper(command)?, applicant))
 }
 
 /// Takes a draft's daemon out of the map, so that repeated trials leave nothing behind.

@@ -3,30 +3,27 @@
 //! Two of its jobs are a Ceph manager's: trimming old maps, and splitting placement groups as the
 //! store grows. Neither takes a step unless every object has all its copies, so neither adds to a recovery.
 
-use std::time::{Duration, Instant};
-
 use anyhow::Result;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::admission::Admission;
 use super::map::{Map, Pool};
-use super::{Session, Setup, cut_writes, history, pools, reserve, tallies};
+use super::troubles::Troubles;
+use super::{Session, Setup, history, pools, reserve, tallies};
 use crate::supervisor::Supervisor;
 
 /// Trimming waits for this many new maps.
 const MAPS_BETWEEN_TRIMS: u64 = 20;
 /// One step moves the objects of at most this part of a pool's groups.
 const GROUPS_MOVED_DIVISOR: u32 = 8;
-/// While copies are lacking, every group is asked this often whether it is stuck.
-const SEARCH_PERIOD: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub(super) struct Upkeep {
     /// The monitor has been told that no map before this one is needed.
     trimmed_to: u64,
     admission: Admission,
-    next_search: Instant,
+    troubles: Troubles,
 }
 
 #[derive(Debug, Deserialize)]
@@ -39,7 +36,7 @@ impl Upkeep {
         Upkeep {
             trimmed_to: 0,
             admission: Admission::new(&supervisor.process.name),
-            next_search: Instant::now() + SEARCH_PERIOD,
+            troubles: Troubles::new(),
         }
     }
 
@@ -50,6 +47,7 @@ impl Upkeep {
         session: &Session,
     ) -> Result<()> {
         if Status::deserialize(setup.ask_daemon("mon_status")?)?.state != "leader" {
+            supervisor.set_alarm(None);
             return Ok(());
         }
         let map = Map::read(session)?;
@@ -61,18 +59,15 @@ impl Upkeep {
         let noted =
             tallies::note(session, &view.map, &format!("{}/upkeep", supervisor.process.name));
         supervisor.check_not_stopped()?;
-        history::settle(session).and(noted)?;
+        let searched = self.troubles.step(supervisor, session, &map);
+        supervisor.check_not_stopped()?;
+        history::settle(session).and(noted).and(searched)?;
         let must_trim = map.epoch >= self.trimmed_to + MAPS_BETWEEN_TRIMS;
         let growth = map.pools.iter().find_map(|pool| Some((pool, next_growth(pool, &map)?)));
         // Hosts that are filling wait for this check too.
         if history::check_whole(session).is_err() {
-            if Instant::now() >= self.next_search {
-                self.next_search = Instant::now() + SEARCH_PERIOD;
-                cut_writes::take_back(supervisor, session, &map)?;
-            }
             return Ok(());
         }
-        self.next_search = Instant::now() + SEARCH_PERIOD;
         if must_trim {
             // Every group has been clean since this map was made, so none needs an older one. The
             // monitor keeps the last 500 all the same.

@@ -1,6 +1,7 @@
 //! The whole store, through S3.
 
 mod joining;
+mod last_copies;
 mod new_disks;
 mod slow;
 mod starved;

@@ -85,11 +85,11 @@ fn await_order_to_connect_anew(pid: u32) {
 }
 
 impl Store {
-    fn map(&self) -> Value {
+    pub(super) fn map(&self) -> Value {
         self.ceph("osd dump", "format=json").parse().unwrap()
     }
 
-    fn id_of(&self, name: &str) -> usize {
+    pub(super) fn id_of(&self, name: &str) -> usize {
         let tree: Value = self.ceph("osd tree", "format=json").parse().unwrap();
         let host = tree["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name);
         host.unwrap()["children"][0].as_u64().unwrap() as usize
@@ -130,7 +130,7 @@ impl Store {
         });
     }
 
-    fn says(&self, name: &str, words: &str) -> bool {
+    pub(super) fn says(&self, name: &str, words: &str) -> bool {
         self.cluster.status(name).unwrap().detail.contains(words)
     }
 
@@ -143,7 +143,7 @@ impl Store {
     }
 
     /// Does what a node does before it acknowledges an upload.
-    fn have_copies_confirmed(&self) {
+    pub(super) fn have_copies_confirmed(&self) {
         let answer = || eventually("reading", || self.cluster.etcd_get(COPIES_CONFIRMED_KEY));
         let before = answer();
         eventually("asking", || self.cluster.etcd_put(COPIES_ASKED_KEY, ""));

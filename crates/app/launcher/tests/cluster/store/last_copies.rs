@@ -1,0 +1,102 @@
+//! Acknowledged objects whose last copies are away, unreadable or gone.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use rustix::fs::{SeekFrom, seek};
+use rusty_s3::S3Action;
+
+use super::{DISKS, OBJECTS, SIGNATURE_LIFETIME, Store, content};
+use crate::disks::wipe;
+use crate::eventually;
+
+const MONITORS: [&str; 3] = ["monitor-0", "monitor-1", "monitor-2"];
+/// An object begins at a multiple of this in a daemon's file.
+const BLOCK_BYTES: usize = 4096;
+
+/// Where one disk holds the start of an object.
+struct Spot {
+    disk: File,
+    offset: u64,
+}
+
+impl Spot {
+    /// A second call mends it.
+    fn flip(&self) {
+        let mut byte = [0];
+        self.disk.read_exact_at(&mut byte, self.offset).unwrap();
+        self.disk.write_all_at(&[!byte[0]], self.offset).unwrap();
+        self.disk.sync_data().unwrap();
+    }
+}
+
+impl Store {
+    fn spots(&self, name: &str, object: u64) -> Vec<Spot> {
+        let path = self.cluster.status(name).unwrap().data.join("store/block");
+        let open = || File::options().read(true).write(true).open(&path).unwrap();
+        let (disk, content, mut spots, mut end) = (open(), content(object), Vec::new(), 0);
+        while let Ok(start) = seek(&disk, SeekFrom::Data(end)) {
+            end = seek(&disk, SeekFrom::Hole(start)).unwrap();
+            for offset in (start..end).step_by(BLOCK_BYTES) {
+                let mut bytes = [0; 32];
+                disk.read_exact_at(&mut bytes, offset).unwrap();
+                spots.extend(content.starts_with(&bytes).then(|| Spot { disk: open(), offset }));
+            }
+        }
+        spots
+    }
+
+    /// What the leading monitor's supervisor asks of an operator, if it contains `words`.
+    fn alarm(&self, words: &str) -> Result<String, Vec<String>> {
+        let statuses = MONITORS.map(|name| self.cluster.status(name).unwrap());
+        let alarms = Vec::from_iter(statuses.into_iter().filter(|it| it.alarm).map(|it| it.detail));
+        alarms.iter().find(|alarm| alarm.contains(words)).cloned().ok_or(alarms)
+    }
+
+    fn declare_lost(&self, id: usize) {
+        self.ceph("osd lost", &format!("id={id} yes_i_really_mean_it=true"));
+    }
+}
+
+#[test]
+fn an_object_that_no_disk_can_read_for_a_while_is_kept() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    // Ceph forgets the copy of each daemon that fails to read it while it leads the group.
+    store.ceph("osd set", "key=nodown");
+    store.write(0..1);
+    let spots = eventually("four copies on the disks", || {
+        let spots = DISKS.map(|name| store.spots(name, 0));
+        let disks = spots.iter().filter(|spots| !spots.is_empty()).count();
+        if disks >= 4 { Ok(spots) } else { Err(disks) }
+    });
+    spots.iter().flatten().for_each(Spot::flip);
+    let url = store.bucket.get_object(Some(&store.credentials), "0").sign(SIGNATURE_LIFETIME);
+    let _ = store.http.get(url).timeout(Duration::from_secs(10)).send();
+    store.ceph("osd set", "key=noout");
+    eventually("an alarm", || store.alarm("objects are unfound"));
+    spots.iter().flatten().for_each(Spot::flip);
+    store.check(0..1);
+    eventually("no alarm", || store.alarm("").err().ok_or(()));
+}
+
+#[test]
+fn objects_are_kept_whose_last_holder_is_away_and_was_declared_lost() {
+    let store = Store::start();
+    store.write_to_three_disks();
+    let holders = [0, 1, 2].map(|index| store.id_of(DISKS[index]));
+    // It learns of the objects, and gets none.
+    store.ceph("osd set", "key=norecover");
+    store.ceph("osd in", &format!("ids={}", store.id_of("storage-3")));
+    store.cluster.start("storage-3").unwrap();
+    store.await_settled();
+    store.kill(&DISKS[..3]);
+    DISKS[..2].iter().for_each(|name| wipe(&store.cluster, name));
+    store.ceph("osd unset", "key=norecover");
+    store.begin_start(&DISKS[..2]);
+    holders.into_iter().for_each(|id| store.declare_lost(id));
+    eventually("an alarm", || store.alarm("placement groups"));
+    store.start_and_fill(&DISKS);
+    store.check(0..OBJECTS);
+}
