@@ -322,6 +322,11 @@ impl TestCluster {
         etcd::remove_member(self.site.find(name)?)
     }
 
+    /// Makes a member the leader of etcd.
+    pub fn etcd_lead(&self, name: &str) -> Result<()> {
+        etcd::make_leader(self.site.find(name)?)
+    }
+
     pub(crate) fn etcd_client(&self) -> Result<&etcd::Client> {
         if let Some(client) = self.etcd.get() {
             return Ok(client);

@@ -71,6 +71,14 @@ pub fn strip(key: &[u8], stored: &[u8]) -> (Vec<u8>, Integrity) {
     }
 }
 
+/// Whether no release can have written this value, which is [`Integrity::Unchecked`].
+///
+/// Damage that takes a value's checksum with it shows only so. All but an answer's index are text.
+pub fn is_malformed(key: &[u8], stored: &[u8]) -> bool {
+    let is_text = str::from_utf8(stored).is_ok_and(|text| !text.contains('\0'));
+    key.starts_with(b"/contrail/") && !stored.is_empty() && (is_self_checked(key) || !is_text)
+}
+
 fn is_self_checked(key: &[u8]) -> bool {
     key.starts_with(SELF_CHECKED_PREFIX.as_bytes())
 }

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::{ADMINISTRATOR, Setup, copies, encode_key, keyring, needed, pools, referee};
 use crate::cluster_file::{Port, Role};
-use crate::guard::{self, Gather, Position, Reports, Store, Voter};
+use crate::guard::{self, Damage, Gather, Position, Reading, Reports, Store, Voter};
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 
 /// The monitor's own data, inside a store.
@@ -110,7 +110,7 @@ impl Monitor<'_> {
 }
 
 impl Voter for Monitor<'_> {
-    fn position(&self, store: &Path) -> Result<Option<Position>> {
+    fn read(&self, store: &Path) -> Result<Option<Reading>> {
         // Reading a key fails alike whether the key is missing or the tool has failed.
         let mut list = self.inspect(store);
         list.arg("list");
@@ -126,7 +126,17 @@ impl Voter for Monitor<'_> {
         let is_pending =
             has("paxos\tpending_v") && self.read_number(store, "pending_v")? > committed;
         let accepted = if is_pending { self.read_number(store, "pending_pn")? } else { 0 };
-        Ok((committed > 0).then_some(Position(committed, accepted)))
+        Ok(committed.checked_sub(1).map(|before| Reading {
+            position: Position(committed, accepted),
+            // The others have accepted the last value, and may not have heard that it is committed.
+            committed: Position(before, 1),
+            damage: Damage::NONE,
+        }))
+    }
+
+    /// A monitor's database checks all that it reads, so no damage is ever copied.
+    fn examine(&self, _: &Store) -> Result<Damage> {
+        Ok(Damage::NONE)
     }
 
     fn others_have_quorum(&self, _: &Reports) -> bool {

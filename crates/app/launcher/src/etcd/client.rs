@@ -1,6 +1,8 @@
 //! The calls to etcd that supervisors make. Each goes to one member, once, and blocks.
 
 use std::collections::HashMap;
+use std::fs::File;
+use std::io::Write;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -17,6 +19,7 @@ use crate::runtime::block_on;
 use crate::{node, tls};
 
 const CALL_LIMIT: Duration = Duration::from_secs(3);
+const PIECE_LIMIT: Duration = Duration::from_secs(10);
 const WATCH_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Client {
@@ -54,6 +57,7 @@ pub(super) struct MemberStatus {
     pub id: u64,
     pub is_learner: bool,
     pub has_leader: bool,
+    pub leads: bool,
 }
 
 impl Client {
@@ -156,8 +160,10 @@ impl Connection<'_> {
 
     pub(super) fn status(&self) -> Result<MemberStatus> {
         let status = self.call(|mut client| async move { client.status().await })?;
+        let id = status.header().context("no member ID")?.member_id();
         Ok(MemberStatus {
-            id: status.header().context("no member ID")?.member_id(),
+            id,
+            leads: status.leader() == id,
             is_learner: status.is_learner(),
             has_leader: status.leader() != 0,
         })
@@ -178,6 +184,25 @@ impl Connection<'_> {
 
     pub(super) fn promote(&self, id: u64) -> Result<()> {
         self.call(move |mut client| async move { client.member_promote(id).await }).map(drop)
+    }
+
+    /// This member must be the leader.
+    pub(super) fn move_lead_to(&self, id: u64) -> Result<()> {
+        self.call(move |mut client| async move { client.move_leader(id).await }).map(drop)
+    }
+
+    /// Writes the member's database to `file`, as it would send it to a learner.
+    pub(super) fn copy_database(&self, mut file: &File) -> Result<()> {
+        let mut pieces = self.call(|mut client| async move { client.snapshot().await })?;
+        loop {
+            let piece;
+            (piece, pieces) =
+                block_on(async move { (timeout(PIECE_LIMIT, pieces.message()).await, pieces) });
+            match piece?? {
+                Some(piece) => file.write_all(piece.blob())?,
+                None => return Ok(()),
+            }
+        }
     }
 
     /// Returns the members that are left.
@@ -209,7 +234,7 @@ impl Connection<'_> {
         F: Future<Output = Result<T, etcd_client::Error>> + Send,
     {
         let idle = || self.client.idle.lock().expect("no holder panics");
-        let (url, reused) = (self.url.clone(), idle().remove(&self.url));
+        let (url, reused) = (self.url.clone(), idle().get(&self.url).cloned());
         let options = ConnectOptions::new().with_tls(self.client.credentials.tls_options());
         let call = async move {
             let client = match reused {
@@ -220,6 +245,7 @@ impl Connection<'_> {
             anyhow::Ok((response, client))
         };
         let (response, client) = block_on(async { timeout(CALL_LIMIT, call).await? })
+            .inspect_err(|_| drop(idle().remove(&self.url)))
             .with_context(|| format!("a call to {} failed", self.url))?;
         idle().insert(self.url.clone(), client);
         Ok(response)

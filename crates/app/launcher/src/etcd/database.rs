@@ -1,4 +1,4 @@
-//! Reads the database file of a stopped member, which is a B+ tree in the format of bbolt.
+//! Reads the database file of a stopped member, or a copy of a running one's, which is a B+ tree in the format of bbolt.
 //!
 //! A page has a header of 16 bytes, then elements of 16 bytes, and then the keys and values to which
 //! those point. The root tree's values are *buckets*, which are trees in turn.
@@ -65,9 +65,11 @@ impl Database<'_> {
     fn visit_tree(&self, root: u64, depth: usize, visit: Visitor<'_>) -> Result<()> {
         let (offset, mut bytes) = (root.saturating_mul(self.page_bytes), vec![0; HEADER_BYTES]);
         self.file.read_exact_at(&mut bytes, offset)?;
-        let further_pages = Span { offset, bytes: &bytes }.number(12, 4)?;
-        let length = (further_pages + 1) * self.page_bytes;
-        ensure!(depth < DEPTH_MAX && length <= PAGE_BYTES_MAX, "page {root} is damaged");
+        let header = Span { offset, bytes: &bytes };
+        let (number, length) =
+            (header.number(0, 8)?, (header.number(12, 4)? + 1) * self.page_bytes);
+        let is_plausible = number == root && depth < DEPTH_MAX && length <= PAGE_BYTES_MAX;
+        ensure!(is_plausible, "page {root} is damaged");
         bytes.resize(length as usize, 0);
         self.file.read_exact_at(&mut bytes, offset)?;
         self.visit_page(Span { offset, bytes: &bytes }, depth, visit)

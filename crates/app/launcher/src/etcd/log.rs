@@ -109,6 +109,8 @@ pub(super) struct Log {
     votes: BTreeMap<u64, bool>,
     /// The indices of the entries that remove another member.
     removals: BTreeSet<u64>,
+    /// By index, the terms of the entries and of the last snapshot.
+    terms: BTreeMap<u64, u64>,
     end: End,
 }
 
@@ -144,6 +146,7 @@ impl Log {
             let file = data.join(format!("member/snap/{term:016x}-{index:016x}.snap"));
             let learners = learners_in(&file).context("the last snapshot is damaged")?;
             log.votes.insert(index, !learners.contains(&log.member));
+            log.terms.insert(index, term);
             log.last_entry = log.last_entry.max(Some(Position(term, index)));
         }
         Ok(log)
@@ -154,6 +157,7 @@ impl Log {
         // An entry replaces all from its index on.
         self.votes.split_off(&entry.index);
         self.removals.split_off(&entry.index);
+        self.terms.insert(entry.index, entry.term);
         if entry.kind == MEMBERSHIP_CHANGE {
             let change = MembershipChange::decode(&entry.data[..])?;
             if change.member == self.member && matches!(change.kind, ADD_VOTER | ADD_LEARNER) {
@@ -169,6 +173,12 @@ impl Log {
     /// until then no write was acknowledged on the strength of this log, and it could not lead.
     pub(super) fn position(&self) -> Option<Position> {
         self.last_entry.filter(|_| self.promotion().is_some())
+    }
+
+    /// The last entry that this member knows to be committed.
+    pub(super) fn committed(&self) -> Position {
+        let entry = self.terms.get_key_value(&self.state.commit);
+        entry.map(|(&index, &term)| Position(term, index)).unwrap_or_default()
     }
 
     pub(super) fn has_commit(&self) -> bool {

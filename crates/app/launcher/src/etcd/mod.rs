@@ -2,13 +2,14 @@
 
 pub(crate) mod backup;
 mod client;
+mod damage;
 mod database;
-mod flipped_keys;
 mod leadership;
 mod log;
 pub(crate) mod metrics;
 mod rejoining;
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -18,9 +19,10 @@ use contrail_settings::{TlsFiles, write_private};
 
 pub(crate) use self::client::Client;
 use self::client::{Connection, HttpClient, Listed};
+use self::damage::Findings;
 use self::log::Log;
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
-use crate::guard::{self, Gather, Phase, Position, Reports, Store, Voter};
+use crate::guard::{self, Damage, Gather, Phase, Reading, Reports, Store, Voter};
 use crate::process::Process;
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 use crate::{host_config, tls};
@@ -29,6 +31,8 @@ use crate::{host_config, tls};
 const PEER_PORT_FILE: &str = "peer-port";
 /// Etcd's own data, inside a store.
 const DATA_FOLDER: &str = "etcd";
+/// Inside etcd's own data.
+const DATABASE_FILE: &str = "member/snap/db";
 /// After this long a second starts, though those before it do not answer yet.
 const TURN_LIMIT: Duration = Duration::from_secs(60);
 
@@ -75,6 +79,13 @@ pub(crate) fn remove_member(process: &Process) -> Result<()> {
     Client::for_cluster(&process.config)?.on_any(|other| {
         other.members()?.iter().filter(is_own).try_for_each(|member| other.remove(member).map(drop))
     })
+}
+
+/// For tests in which it matters whom a learner copies.
+pub(crate) fn make_leader(process: &Process) -> Result<()> {
+    let client = Client::for_cluster(&process.config)?;
+    let id = client.connect(process.host().url(Port::EtcdClient)).status()?.id;
+    client.on_any(|member| member.move_lead_to(id))
 }
 
 impl Member<'_> {
@@ -222,9 +233,16 @@ impl Member<'_> {
 }
 
 impl Voter for Member<'_> {
-    fn position(&self, store: &Path) -> Result<Option<Position>> {
+    fn read(&self, store: &Path) -> Result<Option<Reading>> {
         peer_port(store)?;
-        Ok(Log::read(&store.join(DATA_FOLDER))?.position())
+        let log = Log::read(&store.join(DATA_FOLDER))?;
+        let database = File::open(store.join(DATA_FOLDER).join(DATABASE_FILE));
+        let damage = database.map_or(Damage::TOTAL, |file| Findings::of(&file).beyond_repair());
+        Ok(log.position().map(|position| Reading { position, committed: log.committed(), damage }))
+    }
+
+    fn examine(&self, store: &Store) -> Result<Damage> {
+        damage::in_service(&self.connect(self.process.host()), &store.folder)
     }
 
     fn others_have_quorum(&self, reports: &Reports) -> bool {
@@ -238,7 +256,7 @@ impl Voter for Member<'_> {
 
     fn resume(&self, store: &Store) -> Result<Command> {
         Log::read(&store.folder.join(DATA_FOLDER))?.commit_membership()?;
-        match flipped_keys::repair(&store.folder.join(DATA_FOLDER).join("member/snap/db")) {
+        match damage::repair(&store.folder.join(DATA_FOLDER).join(DATABASE_FILE)) {
             Ok(0) => {}
             Ok(count) => self.supervisor.note(&format!("corrected a flipped bit in {count} keys")),
             // Etcd judges whether it can run on this file.
@@ -276,6 +294,7 @@ impl Voter for Member<'_> {
 
     fn rejoin(&self, store: &Store, reports: &Reports, gather: Gather<'_>) -> Result<Command> {
         let sponsor = self.sponsor(reports).context("the others have lost their quorum")?;
+        self.have_soundest_lead(store, reports)?;
         let members = self.become_learner(&sponsor, gather)?;
         self.start_empty(store, &members, "existing")
     }

@@ -6,11 +6,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::Reading;
 use super::generation::{Generation, Number};
 use super::report::{Holding, Log, Position};
 use super::stamp::Stamp;
@@ -22,6 +24,11 @@ const ESTABLISHED_FILE: &str = "current.toml";
 /// Inside each store on which a daemon may have run.
 const STARTED_FILE: &str = "started.toml";
 const STORE_PREFIX: &str = "store-";
+const ASIDE_EXTENSION: &str = "kept";
+const PROBE_BYTES: usize = 4096;
+/// A monitor does not start with less than this part of its disk free, nor etcd without two files of its log.
+const ROOM_DIVISOR: u64 = 50;
+const ROOM_BYTES_MIN: u64 = 128 << 20;
 /// How far below the data folder the notes lie. Reading a log changes nothing down to there.
 const NOTES_DEPTH: usize = 2;
 /// Further than any file of a daemon's lies.
@@ -108,7 +115,7 @@ impl Disk {
         self.read_note(&self.folder.join(ESTABLISHED_FILE))
     }
 
-    pub(super) fn read(&self, position: impl Fn(&Path) -> Result<Option<Position>>) -> Contents {
+    pub(super) fn read(&self, read: impl Fn(&Path) -> Result<Option<Reading>>) -> Contents {
         let established = self.established();
         let is_established =
             |store: &Store| established.as_ref().is_some_and(|it| it.folder == store.folder);
@@ -122,9 +129,14 @@ impl Disk {
         let mut logs = Vec::new();
         for store in stores {
             let (generation, is_established) = (store.generation.clone(), is_established(&store));
-            match position(&store.folder) {
-                Ok(Some(position)) if position >= store.counts_from => {
-                    logs.push((Log { generation, position, is_established }, store));
+            match read(&store.folder) {
+                Ok(Some(Reading { position, committed, damage }))
+                    if position >= store.counts_from =>
+                {
+                    logs.push((
+                        Log { generation, position, is_established, committed, damage },
+                        store,
+                    ));
                 }
                 Ok(_) => {}
                 Err(error) => damage = Some(format!("{error:#}")),
@@ -167,6 +179,27 @@ impl Disk {
             contrail_settings::write_private(&self.generation_file, text.as_bytes())?;
         }
         self.write_note(&store.folder.join(STARTED_FILE), store)
+    }
+
+    /// Takes a store out of the guard's care, so that it neither counts nor is deleted.
+    pub(super) fn set_aside(&self, store: &Store) -> Result<PathBuf> {
+        let aside = store.folder.with_extension(ASIDE_EXTENSION);
+        fs::rename(&store.folder, &aside)?;
+        Ok(aside)
+    }
+
+    /// False if the disk is full, nearly so, or takes no writes at all.
+    pub(super) fn has_room(&self) -> bool {
+        let probe = || {
+            let mut file = tempfile::tempfile_in(&self.folder)?;
+            file.write_all(&[1; PROBE_BYTES])?;
+            file.sync_all()?;
+            let space = rustix::fs::fstatvfs(&file)?;
+            let needed =
+                (space.f_blocks / ROOM_DIVISOR).max(ROOM_BYTES_MIN / space.f_frsize.max(1));
+            anyhow::Ok(space.f_bavail >= needed)
+        };
+        probe().unwrap_or(false)
     }
 
     pub(super) fn establish(&self, store: &Store) -> Result<()> {
@@ -244,7 +277,8 @@ mod tests {
         let whole = establish_first_store(&disk);
         let read = |copied| {
             disk.read(|store| {
-                Ok(Some(if store == whole.folder { Position(2, 90) } else { copied }))
+                let position = if store == whole.folder { Position(2, 90) } else { copied };
+                Ok(Some(Reading { position, ..Reading::default() }))
             })
         };
         let later = Generation::after([0].into());

@@ -7,7 +7,8 @@
 //! - **Rejoin.** The others commit something without it, so they hold all that was acknowledged.
 //!   It starts on an empty store, and votes once it has caught up.
 //! - **Lead.** There is no quorum, every member has stopped and shown how far its log goes, and
-//!   this one goes furthest. It alone starts on the store that it has.
+//!   this one goes furthest. It alone starts on the store that it has. A minority whose stores are
+//!   damaged, or whose disks are full, is passed over.
 //! - **Second.** The leader needs votes, and names just enough members to make a majority with
 //!   it. They start on empty stores. Being a minority, they can elect nobody without it.
 //!
@@ -41,8 +42,8 @@ pub(crate) use self::consent::{accept_loss, is_holding_back};
 pub(crate) use self::disk::Store;
 use self::disk::{Contents, Disk};
 use self::generation::Generation;
+pub(crate) use self::report::{Damage, Phase, Position, Reports};
 use self::report::{Exchange, Holding, Seconds, Ticket};
-pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
 pub(crate) use self::rules::serving_generation;
 use self::stamp::Stamp;
@@ -57,6 +58,8 @@ const PATIENCE_MAX: Duration = Duration::from_secs(7680);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// A store on which the daemon crashes this often counts as damaged.
 const CRASHES_MAX: u32 = 2;
+/// A copy that fails its examination this often counts as damaged.
+const EXAMINATIONS_MAX: u32 = 3;
 const LOST_REREAD_PERIOD: Duration = Duration::from_secs(5);
 /// A disk that has changed under a waiting guard is read once it has stood still for this long.
 /// Reading a monitor's store writes to it, which could spoil a copy that is still being made.
@@ -72,8 +75,10 @@ const GENERATION_CHECK_PERIOD: Duration = Duration::from_secs(20);
 ///
 /// A daemon must accept as peers only the daemons whose stores have the generation of its own.
 pub(crate) trait Voter {
-    /// How far the log of a stopped member goes. It is None if the store can have acknowledged nothing.
-    fn position(&self, store: &Path) -> Result<Option<Position>>;
+    /// What the store of a stopped member holds. It is None if it can have acknowledged nothing.
+    fn read(&self, store: &Path) -> Result<Option<Reading>>;
+    /// The damage in the `store` on which the daemon runs.
+    fn examine(&self, store: &Store) -> Result<Damage>;
     /// Whether the other members can commit without this one.
     fn others_have_quorum(&self, reports: &Reports) -> bool;
     /// Prepares an empty store as the first of a new cluster.
@@ -93,6 +98,14 @@ pub(crate) trait Voter {
     fn has_quorum(&self) -> Result<bool>;
 }
 
+/// See [`report::Log`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Reading {
+    pub position: Position,
+    pub committed: Position,
+    pub damage: Damage,
+}
+
 pub(crate) type Gather<'a> = &'a dyn Fn() -> Reports;
 
 struct Guard<'a, V> {
@@ -102,6 +115,8 @@ struct Guard<'a, V> {
     exchange: Exchange,
     patience: Duration,
     crashes: u32,
+    /// The last start has failed, and the disk is full or takes no writes.
+    lacks_room: bool,
     ticket: Ticket,
     guarding: Guarding,
     /// The members that an operator has given up in this outage.
@@ -111,8 +126,18 @@ struct Guard<'a, V> {
 pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: Guarding) -> Ended {
     let (disk, exchange) = (Disk::new(&supervisor.process), Exchange::open(&supervisor.process)?);
     let (patience, crashes, ticket, given_up) = (PATIENCE_FIRST, 0, rand::random(), None);
-    let mut guard =
-        Guard { supervisor, voter, disk, exchange, patience, crashes, ticket, guarding, given_up };
+    let mut guard = Guard {
+        supervisor,
+        voter,
+        disk,
+        exchange,
+        patience,
+        crashes,
+        lacks_room: false,
+        ticket,
+        guarding,
+        given_up,
+    };
     // A member with no store cannot start by itself, so even then the guard must make one.
     if let Some(store) = guard.disk.established().filter(|_| guarding == Guarding::Off) {
         supervisor.note("THE REJOIN GUARD IS OFF: acknowledged writes can be lost");
@@ -130,6 +155,7 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
             Err(error) if error.is::<Stopped>() => return Err(error),
             Err(error) => {
                 supervisor.report(State::Waiting, &format!("to try again: {error:#}"));
+                guard.check_room();
                 (pause * 2).clamp(POLL, RETRY_PAUSE_MAX)
             }
         };
@@ -202,6 +228,14 @@ impl<'a, V: Voter> Guard<'a, V> {
         }
     }
 
+    /// A member without room can neither lead nor second, and the others must not wait for it to.
+    fn check_room(&mut self) {
+        self.lacks_room = !self.disk.has_room();
+        if self.lacks_room {
+            self.ticket = rand::random();
+        }
+    }
+
     fn await_still_disk(&self) -> Result<()> {
         self.supervisor.report(State::Waiting, "for its disk, which has changed, to stand still");
         let (mut stamp, mut since) = (self.disk.stamp_files(), Instant::now());
@@ -232,7 +266,8 @@ impl<'a, V: Voter> Guard<'a, V> {
         })?;
         let contents = self.disk.read(|store| {
             ensure!(self.crashes < CRASHES_MAX, "the daemon keeps crashing on it");
-            self.voter.position(store)
+            let least = if self.lacks_room { Damage::TOTAL } else { Damage::NONE };
+            Ok(self.voter.read(store)?.map(|it| Reading { damage: it.damage.max(least), ..it }))
         });
         // An order to stop cuts the reading short, and a good store would then be reported as lost.
         self.supervisor.check_not_stopped()?;
@@ -291,8 +326,32 @@ impl<'a, V: Voter> Guard<'a, V> {
         self.await_quorum(&mut daemon, "catching up with the others", |reports| {
             rules::all_stopped(reports) || rules::is_superseded(generation, reports)
         })?;
+        self.keep_if_sounder(contents, &store, &mut daemon)?;
         self.establish(&store)?;
         Ok((daemon, store.generation))
+    }
+
+    /// Sets the `earlier` store aside, unless the `copy` that takes its place is shown to be as sound.
+    fn keep_if_sounder(
+        &self,
+        earlier: &Contents,
+        copy: &Store,
+        daemon: &mut Daemon<'_>,
+    ) -> Result<()> {
+        let (Holding::Log(log), Some(store)) = (&earlier.holding, &earlier.furthest) else {
+            return Ok(());
+        };
+        for _ in 0..EXAMINATIONS_MAX {
+            if self.voter.examine(copy).unwrap_or(Damage::TOTAL) <= log.damage {
+                return Ok(());
+            }
+            daemon.watch()?;
+        }
+        let aside = self.disk.set_aside(store)?;
+        let aside = aside.display();
+        self.supervisor
+            .note(&format!("its copy may be damaged: the earlier store is kept in {aside}"));
+        Ok(())
     }
 
     fn lead(
@@ -348,6 +407,7 @@ impl<'a, V: Voter> Guard<'a, V> {
     fn establish(&mut self, store: &Store) -> Result<()> {
         self.disk.establish(store)?;
         (self.patience, self.crashes, self.given_up) = (PATIENCE_FIRST, 0, None);
+        self.lacks_room = false;
         self.exchange.publish(Phase::Serving { generation: store.generation.clone() });
         Ok(())
     }

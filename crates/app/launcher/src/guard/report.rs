@@ -60,13 +60,28 @@ pub(crate) enum Holding {
     Log(Log),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Log {
     #[serde(flatten)]
     pub generation: Generation,
     pub position: Position,
     /// Whether the guard has seen this store commit a write in a quorum.
     pub is_established: bool,
+    /// A majority's logs are known to have gone this far.
+    #[serde(default)]
+    pub committed: Position,
+    #[serde(default)]
+    pub damage: Damage,
+}
+
+/// How many entries of a store are damaged. Whoever copies the store gets them too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Damage(pub u32);
+
+impl Damage {
+    pub(crate) const NONE: Damage = Damage(0);
+    /// The entries cannot even be counted, or no daemon can start on the store.
+    pub(crate) const TOTAL: Damage = Damage(u32::MAX);
 }
 
 impl Log {

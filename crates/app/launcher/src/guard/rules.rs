@@ -71,14 +71,38 @@ pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
         let rivals = rivals_of(consenting, reports).unwrap_or_default();
         waiting.retain(|(member, _)| !rivals.contains(*member));
     }
-    match waiting.into_iter().max_by_key(|&(member, log)| (log.map(Log::rank), Reverse(member))) {
-        Some((furthest, _)) if furthest != name => Step::Wait(Obstacle::Others),
+    match choose_leader(&waiting, reports.len()) {
+        Some((leader, _)) if leader != name => Step::Wait(Obstacle::Others),
         Some(_) if is_overruled => Step::LeadAfterLoss { known: known_generations(reports) },
         Some((_, log)) => {
             Step::Lead { generation: log.map(|log| log.generation.clone()).unwrap_or_default() }
         }
         None => Step::Wait(Obstacle::Others),
     }
+}
+
+/// A member that is waiting, with its log.
+type Candidate<'a> = (&'a String, Option<&'a Log>);
+
+/// The furthest log leads, and all others copy its store. So the most damaged stores are left out, as
+/// lost ones are, if the rest are a majority of the `members` and lack nothing that is known committed.
+fn choose_leader<'a>(waiting: &[Candidate<'a>], members: usize) -> Option<Candidate<'a>> {
+    let merit = |&(member, log): &Candidate<'a>| {
+        (log.map(|log| (log.rank(), Reverse(log.damage))), Reverse(member))
+    };
+    let logs = || waiting.iter().filter_map(|(_, log)| *log);
+    let has_all_commits = |(_, log): &Candidate<'_>| {
+        let reach = log.map(|log| (log.generation.number, log.position));
+        logs().all(|other| reach >= Some((other.generation.number, other.committed)))
+    };
+    let best_within = |tolerated| {
+        let is_sound = |(_, log): &Candidate<'_>| log.is_some_and(|log| log.damage <= tolerated);
+        let sound = Vec::from_iter(waiting.iter().copied().filter(is_sound));
+        let are_a_majority = sound.len() * 2 > members;
+        sound.into_iter().max_by_key(merit).filter(|best| are_a_majority && has_all_commits(best))
+    };
+    let levels = BTreeSet::from_iter(logs().map(|log| log.damage));
+    levels.into_iter().find_map(best_within).or_else(|| waiting.iter().copied().max_by_key(merit))
 }
 
 /// The one generation in which members serve that have not been given up.
@@ -291,6 +315,7 @@ impl fmt::Display for Obstacle {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::guard::Damage;
 
     const TICKET: Ticket = 1;
 
@@ -311,7 +336,7 @@ mod tests {
     /// Members `a`, `b` and so on, one word each: `-` is silent, `new` and `lost` hold no log,
     /// `GENERATION.TERM.INDEX` holds one, `founding` holds one that is not established, and a final
     /// `!` accepts the loss of `a` and `b`. `woken` serves in an earlier generation than the rest,
-    /// and `serving@GENERATION` in that one.
+    /// and `serving@GENERATION` in that one. A log may go on with `.DAMAGE.COMMITTED`.
     fn reports(words: &str) -> Reports {
         let phase = |word: &str| {
             let holding = match word.trim_end_matches('!') {
@@ -338,7 +363,7 @@ mod tests {
                 "founding" => Holding::Log(Log {
                     generation: generation(0),
                     position: Position(1, 3),
-                    is_established: false,
+                    ..Log::default()
                 }),
                 "new" => Holding::New,
                 "lost" => Holding::Lost { reason: String::new() },
@@ -349,6 +374,8 @@ mod tests {
                         generation: generation(numbers[0] as u32),
                         position,
                         is_established: true,
+                        damage: Damage(numbers.get(3).map_or(0, |&count| count as u32)),
+                        committed: Position(numbers[1], numbers.get(4).copied().unwrap_or(0)),
                     })
                 }
             };
@@ -376,6 +403,13 @@ mod tests {
             ("led-b lost 0.2.9", ""),
             ("0.2.9 0.2.9 0.2.9", "a leads 0"),
             ("0.2.9 0.3.5 lost", "b leads 0"),
+            ("0.2.9.1.9 0.2.9 0.2.9", "b leads 0"),
+            ("0.2.9.1.8 0.2.7 0.2.8", "c leads 0"),
+            ("0.2.9.2.8 0.2.8.1.8 0.2.8.1.8", "b leads 0"),
+            ("0.2.9.1.9 0.2.9.1.9 0.2.9", "c leads 0"),
+            ("0.2.9.1.8 0.2.7 0.2.3", "a leads 0"),
+            ("0.2.9.1.8 lost 0.2.8", "a leads 0"),
+            ("1.2.9.1.8 0.2.9 0.2.9", "a leads 1"),
             ("0.9.9 1.2.5 1.2.6", "c leads 1"),
             ("- 0.2.9 0.2.9", ""),
             ("- 0.2.8! 0.2.9", "c leads 1"),

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use contrail_launcher::testing::TestCluster;
@@ -27,6 +27,12 @@ impl Snapshot {
         wipe(cluster, name);
         copy(self.0.path(), &cluster.status(name).unwrap().data).unwrap();
     }
+}
+
+pub(crate) fn etcd_database(cluster: &TestCluster, name: &str) -> PathBuf {
+    let stores = fs::read_dir(cluster.status(name).unwrap().data).unwrap();
+    let mut paths = stores.map(|store| store.unwrap().path().join("etcd/member/snap/db"));
+    paths.find(|path| path.exists()).unwrap()
 }
 
 pub(crate) fn wipe(cluster: &TestCluster, name: &str) {

@@ -5,6 +5,7 @@ use std::fs;
 use contrail_launcher::Role;
 use contrail_launcher::testing::TestCluster;
 
+use crate::disks::etcd_database;
 use crate::eventually;
 
 const REWRITTEN: &str = "/contrail/tokens/a";
@@ -21,9 +22,7 @@ fn a_flipped_bit_in_a_key_neither_hides_an_entry_nor_shows_its_older_value() {
     keys[..2].iter().for_each(|key| write(key, "older"));
     keys.iter().for_each(|key| write(key, "newer"));
     let databases = [0, 1, 2].map(|member| {
-        let stores = fs::read_dir(cluster.status(&format!("etcd-{member}")).unwrap().data).unwrap();
-        let mut paths = stores.map(|store| store.unwrap().path().join("etcd/member/snap/db"));
-        let path = paths.find(|path| path.exists()).unwrap();
+        let path = etcd_database(&cluster, &format!("etcd-{member}"));
         let last_write = || newer_records(&fs::read(&path).unwrap(), WRITTEN_ONCE).pop();
         eventually("the database has the writes", || last_write().ok_or(()));
         path

@@ -1,5 +1,6 @@
 //! Real etcd and Ceph under faults.
 
+mod bad_sectors;
 mod disks;
 mod five_members;
 mod flipped_keys;

@@ -1,0 +1,86 @@
+//! A bad sector in the database of one member of etcd, which the others must not copy.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use contrail_launcher::Role;
+use contrail_launcher::testing::TestCluster;
+
+use crate::disks::etcd_database;
+use crate::eventually;
+
+const MEMBERS: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
+const KEY: &str = "/contrail/queries/a";
+const VALUE_START: &str = "the value begins";
+const VALUE_BYTES: u64 = 2000;
+const WRITERS: usize = 32;
+
+fn value() -> String {
+    format!("{VALUE_START:.<0$}", VALUE_BYTES as usize)
+}
+
+/// Until etcd's first snapshot, an empty member is sent the whole log, and not the database.
+fn cluster_with_a_snapshot() -> TestCluster {
+    let cluster = TestCluster::etcd(0).unwrap();
+    eventually("writing", || cluster.etcd_put(KEY, &value()));
+    let folders = MEMBERS.map(|name| etcd_database(&cluster, name).with_file_name(""));
+    let has_snapshot = |folder| {
+        let mut files = fs::read_dir(folder).unwrap().flatten();
+        files.any(|file| file.path().extension().is_some_and(|it| it == "snap"))
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..WRITERS {
+            scope.spawn(|| {
+                while !folders.iter().all(has_snapshot) {
+                    eventually("writing", || cluster.etcd_put("filler", ""));
+                }
+            });
+        }
+    });
+    cluster
+}
+
+/// Where the value begins in a member's database. Stale pages may hold it too.
+fn places(cluster: &TestCluster, name: &str, text: &str) -> Vec<u64> {
+    let bytes = fs::read(etcd_database(cluster, name)).unwrap();
+    let ascii = String::from_iter(bytes.into_iter().map(|byte| char::from(byte & 0x7f)));
+    ascii.match_indices(text).map(|(place, _)| place as u64).collect()
+}
+
+/// Blanks a `part` of the value, which may reach into the checksum after it.
+fn spoil(cluster: &TestCluster, name: &str, part: Range<u64>) {
+    let file = File::options().write(true).open(etcd_database(cluster, name)).unwrap();
+    let places = places(cluster, name, VALUE_START);
+    assert!(!places.is_empty());
+    for place in places {
+        file.write_all_at(&vec![0; part.clone().count()], place + part.start).unwrap();
+    }
+}
+
+fn check_all_are_sound(cluster: &TestCluster) {
+    assert!(eventually("reading", || cluster.etcd_get(KEY)) == Some(value()), "it is damaged");
+    for name in MEMBERS {
+        assert!(!places(cluster, name, &value()).is_empty(), "{name} has no sound copy");
+    }
+}
+
+#[test]
+fn a_bad_sector_spreads_neither_by_a_blackout_nor_by_a_rolling_restart() {
+    let cluster = cluster_with_a_snapshot();
+    // Any member may have the furthest log, so each gets its turn.
+    for (name, start) in MEMBERS.into_iter().zip([VALUE_BYTES + 40 - 512, 100, 100]) {
+        cluster.kill_all().unwrap();
+        spoil(&cluster, name, start..start + 512);
+        cluster.start_roles(&[Role::Etcd]).unwrap();
+        check_all_are_sound(&cluster);
+    }
+
+    eventually("taking the lead", || cluster.etcd_lead("etcd-2"));
+    spoil(&cluster, "etcd-2", 100..612);
+    for name in MEMBERS {
+        cluster.kill(name).unwrap();
+        cluster.start(name).unwrap();
+    }
+    check_all_are_sound(&cluster);
+}
