@@ -29,7 +29,7 @@ use rustix::{
     fs::{AtFlags, CWD},
     process::{Resource, Rlimit, getrlimit, setrlimit},
 };
-
+use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
 use crate::{
@@ -62,9 +62,11 @@ pub(crate) struct Entry {
 }
 
 /// Changes whenever a file is changed or replaced. A time of modification would not do: anybody can set that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Stamp {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
     inode: u64,
+    names: u64,
+    modified_at: (i64, i64),
     changed_at: (i64, i64),
 }
 
@@ -206,9 +208,12 @@ impl Files {
         let name = |(series, span)| summary_names::name(series, span, hash, self.trust);
         let name = summary.filter(|_| self.keeps_summaries).map(name);
         let path = name.map(|name| self.folder().join(name));
+        let written = Stamp::of(&file);
         // A summary that is made again has the name of the one that it replaces.
         let cached = path.inspect(|it| self.free_name(it)).filter(|it| link(&file, it));
-        let trusted_at = stamp(&file);
+        let is_as_written =
+            |now: &Stamp| written.is_some_and(|it| it.modified_at == now.modified_at);
+        let trusted_at = Stamp::of(&file).filter(is_as_written);
         let place = match cached {
             Some(path) => Place::Cached(path),
             None => Place::Temporary(Arc::new(self.hold(file))),
@@ -228,21 +233,21 @@ impl Files {
         Temporary::Open { file, _counted: self.open_files.clone() }
     }
 
-    /// Opens a file for reading only, and says whether it can go unverified while it is in memory.
-    pub(crate) fn get(&self, id: BlobId) -> Option<(File, bool)> {
+    /// Opens a file for reading only, and gives its stamp if it can go unverified while it is in memory.
+    pub(crate) fn get(&self, id: BlobId) -> Option<(File, Option<Stamp>)> {
         let Entry { place, trusted_at } = lock(&self.entries).get(&id)?.clone();
         let file = match &place {
             Place::Temporary(file) => file.open(),
             Place::Cached(path) => File::open(path),
         };
         let file = file.ok()?;
-        let is_trusted = trusted_at.is_some() && trusted_at == stamp(&file);
-        Some((file, is_trusted))
+        let trusted_at = trusted_at.filter(|&stamp| Stamp::of(&file) == Some(stamp));
+        Some((file, trusted_at))
     }
 
-    pub(crate) fn trust(&self, id: BlobId) {
-        let trusted_at = self.get(id).and_then(|(file, _)| stamp(&file));
-        lock(&self.entries).entry(id).and_modify(|entry| entry.trusted_at = trusted_at);
+    /// `stamp` must have been taken before the file was verified.
+    pub(crate) fn trust(&self, id: BlobId, stamp: Stamp) {
+        lock(&self.entries).entry(id).and_modify(|entry| entry.trusted_at = Some(stamp));
     }
 
     /// The caller must [delete](Files::delete) it, which can take long.
@@ -327,6 +332,28 @@ impl Files {
     }
 }
 
+impl Stamp {
+    pub(crate) fn of(file: &File) -> Option<Stamp> {
+        let found = file.metadata().ok()?;
+        Some(Stamp {
+            inode: found.ino(),
+            names: found.nlink(),
+            modified_at: (found.mtime(), found.mtime_nsec()),
+            changed_at: (found.ctime(), found.ctime_nsec()),
+        })
+    }
+
+    /// Whether other programs can open the file.
+    pub(crate) fn has_name(self) -> bool {
+        self.names > 0
+    }
+
+    /// Whether the file has lost or gained a name since, and shows no sign of a write.
+    pub(crate) fn is_relinked(self, earlier: Stamp) -> bool {
+        self.names != earlier.names && self.modified_at == earlier.modified_at
+    }
+}
+
 impl Temporary {
     /// For reading only.
     pub(crate) fn open(&self) -> io::Result<File> {
@@ -349,11 +376,6 @@ pub(crate) fn reopen(file: &File) -> io::Result<File> {
 
 fn descriptor_path(file: &File) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
-}
-
-fn stamp(file: &File) -> Option<Stamp> {
-    let found = file.metadata().ok()?;
-    Some(Stamp { inode: found.ino(), changed_at: (found.ctime(), found.ctime_nsec()) })
 }
 
 #[cfg(test)]
@@ -400,12 +422,12 @@ mod tests {
         let files = Files::open(NodeId(0), Some(folder.path()), Trust::AnyWriter).unwrap();
         let summary = (Series::of_outputs([0; 32], Policy::Data), Span::new(0, 1));
         let id = files.keep(files.create().unwrap(), 0, 0, Some(summary)).id;
-        let (file, is_trusted) = files.get(id).unwrap();
-        assert!(is_trusted);
+        let (file, trusted_at) = files.get(id).unwrap();
+        assert!(trusted_at.is_some());
         let Place::Cached(path) = lock(&files.entries)[&id].place.clone() else { return };
         let forged = tempfile::NamedTempFile::new_in(folder.path()).unwrap();
         forged.as_file().set_modified(file.metadata().unwrap().modified().unwrap()).unwrap();
         forged.persist(path).unwrap();
-        assert!(!files.get(id).unwrap().1);
+        assert_eq!(files.get(id).unwrap().1, None);
     }
 }

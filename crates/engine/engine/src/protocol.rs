@@ -14,6 +14,8 @@ use contrail_scheduler::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::files::Stamp;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToExecutor {
     Run(Order),
@@ -41,8 +43,8 @@ pub(crate) struct Order {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum FromExecutor {
     Call(u64, Call),
-    /// The file matches its hash.
-    Verified(BlobId),
+    /// The file matched its hash when it had this stamp.
+    Verified(BlobId, Stamp),
     /// The payload is the output.
     Inline(OutputKind),
     /// The output is among the objects of the graph.
@@ -94,8 +96,8 @@ pub(crate) enum Call {
 pub(crate) enum Reply {
     /// What was asked for is the payload, or the frame's file.
     Done,
-    /// The frame's file, which this process wrote or verified and has not seen changed since.
-    TrustedFile,
+    /// The frame's file, which this process wrote or verified when it had this stamp.
+    TrustedFile(Stamp),
     /// The item is this part of the frame's file.
     Item(Range<usize>),
     /// If it is a file, the task may now open that.
@@ -130,8 +132,8 @@ pub(crate) enum Hasher {
 }
 
 impl Hasher {
-    pub(crate) fn new(order: &Order, is_summary: bool) -> Hasher {
-        match is_summary && order.exposes_summaries {
+    pub(crate) fn new(is_cryptographic: bool) -> Hasher {
+        match is_cryptographic {
             true => Hasher::Cryptographic(Box::default()),
             false => Hasher::Quick(Box::default()),
         }

@@ -420,7 +420,7 @@ impl Session {
         let work = &self.grant.task.work;
         let may_seal = matches!(work, Work::Replay { bytes_max, .. } if self.sealed_bytes < (*bytes_max).max(1));
         match *message {
-            FromExecutor::Verified(id) => work.files().iter().any(|file| file.id == id),
+            FromExecutor::Verified(id, _) => work.files().iter().any(|file| file.id == id),
             FromExecutor::Position(nonce, Position { at, end, .. }) if nonce == self.nonce => {
                 (self.unsealed).is_some_and(|rest| at.max(rest.start) <= end && end <= rest.end)
             }
@@ -475,10 +475,10 @@ impl Session {
                 let cost = Cost::of(&call, frame_bytes);
                 return self.answer(number, call, payload, cost);
             }
-            FromExecutor::Verified(id) => {
+            FromExecutor::Verified(id, stamp) => {
                 // A copy of another node's file says nothing of this node's file with the same ID.
                 if !self.inputs.files.keys().any(|&(_, fetched)| fetched == id.0) {
-                    self.driver.files.trust(id);
+                    self.driver.files.trust(id, stamp);
                 }
                 return;
             }
@@ -633,15 +633,15 @@ impl Session {
             };
         };
         let opened = match self.inputs.files.get(&(file.node.0, file.id.0)) {
-            Some(copy) => copy.open().ok().map(|copy| (copy, false)),
+            Some(copy) => copy.open().ok().map(|copy| (copy, None)),
             None if file.node == self.driver.id && self.inputs.local.contains(&file.id) => {
                 self.driver.files.get(file.id)
             }
             None => None,
         };
         match opened {
-            Some((file, true)) => (Reply::TrustedFile, Some(file)),
-            Some((file, false)) => (Reply::Done, Some(file)),
+            Some((file, Some(stamp))) => (Reply::TrustedFile(stamp), Some(file)),
+            Some((file, None)) => (Reply::Done, Some(file)),
             None => (Reply::NotFound, None),
         }
     }

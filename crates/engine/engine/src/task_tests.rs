@@ -26,7 +26,7 @@ use tokio::sync::Notify;
 
 use crate::{
     Config, Engine, Launcher, Library, Local, NodeId, QueryId, Source, Trust,
-    files::PIECE_BYTES,
+    files::{PIECE_BYTES, Stamp},
     lock,
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
 };
@@ -147,7 +147,11 @@ async fn an_executor_that_lies_fails_its_own_query_and_nothing_else() {
                 tell(channel, &FromExecutor::Written { content, bytes, hash: 0 })
             })
         },
-        |it| serve(&it, |channel, _| tell(channel, &FromExecutor::Verified(BlobId(0)))),
+        |it| {
+            serve(&it, |channel, _| {
+                tell(channel, &FromExecutor::Verified(BlobId(0), Stamp::default()))
+            })
+        },
         |it| {
             serve(&it, |channel, _| {
                 tell(channel, &FromExecutor::Inline(OutputKind::Text { length: 1 }))

@@ -48,7 +48,7 @@ struct Course {
 
 impl Response {
     pub(super) fn is_success(&self) -> bool {
-        matches!(self.reply, Reply::Done | Reply::TrustedFile | Reply::Item(_))
+        matches!(self.reply, Reply::Done | Reply::TrustedFile(_) | Reply::Item(_))
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_executor::{is_resident, map};
+use contrail_executor::is_resident;
 use contrail_graph::{Manifest, Objects, Read};
 use contrail_passes::Threads;
 use contrail_scheduler::{
@@ -18,11 +18,14 @@ use contrail_scheduler::{
 use contrail_summary::Summary;
 use futures::{FutureExt, StreamExt, executor::block_on, future::BoxFuture, stream};
 
-use super::front::{Front, Response};
+use super::{
+    front::{Front, Response},
+    inputs::{Digest, Inputs, Opened},
+};
 use crate::{
     files::PIECE_BYTES,
     lock,
-    protocol::{Call, Content, FromExecutor, Hasher, Order, Reply},
+    protocol::{Call, Content, FromExecutor, Hasher, Order, Reply, hash},
 };
 
 /// The manifest that an executor read last, with its name. Decoding one costs more than a narrow read does.
@@ -30,6 +33,7 @@ pub(super) type LastManifest = Mutex<Option<(String, Arc<Manifest>)>>;
 
 pub(super) struct TaskHost<'a> {
     pub(super) front: &'a Front,
+    pub(super) inputs: Inputs,
     order: &'a Order,
     last_manifest: &'a LastManifest,
     started_at: Instant,
@@ -63,8 +67,16 @@ impl<'a> TaskHost<'a> {
         order: &'a Order,
         last_manifest: &'a LastManifest,
     ) -> TaskHost<'a> {
-        let (opening, threads) = Default::default();
-        TaskHost { front, order, last_manifest, started_at: Instant::now(), opening, threads }
+        let (inputs, opening, threads) = Default::default();
+        TaskHost {
+            front,
+            inputs,
+            order,
+            last_manifest,
+            started_at: Instant::now(),
+            opening,
+            threads,
+        }
     }
 
     /// Emits a file, and returns its size.
@@ -78,12 +90,13 @@ impl<'a> TaskHost<'a> {
             Response { reply: Reply::Failed(reason), .. } => return Err(io::Error::other(reason)),
             _ => return Err(io::Error::other("there is no descriptor for it")),
         };
-        let hasher = Hasher::new(self.order, matches!(content, Content::Summary(_)));
+        let hasher =
+            Hasher::new(self.order.exposes_summaries && matches!(content, Content::Summary(_)));
         let mut writer = FileWriter { file, hasher, bytes: 0 };
         write(&mut writer)?;
         let (bytes, hash) = (writer.bytes, writer.hasher.finish());
         drop(writer);
-        self.front.tell(&FromExecutor::Written { content, bytes, hash }, &[]);
+        self.hand_over(&FromExecutor::Written { content, bytes, hash }, &[])?;
         Ok(bytes)
     }
 
@@ -94,29 +107,36 @@ impl<'a> TaskHost<'a> {
         }
     }
 
-    /// A summary that this node wrote, and that has not left the page cache since, needs no check.
+    /// The only way in which an output leaves.
+    fn hand_over(&self, output: &FromExecutor, payload: &[u8]) -> io::Result<()> {
+        self.inputs.check().map_err(|_| io::Error::other("an input has changed"))?;
+        self.front.tell(output, payload);
+        Ok(())
+    }
+
+    /// A summary that this node wrote, and that has not left the page cache since, needs no hashing.
     fn map(&self, stored: Stored, is_summary: bool) -> Result<Bytes, TaskError> {
         let early = lock(&self.opening).extract_if(.., |(file, _)| *file == stored).next();
         let Response { reply, file, .. } = match early {
             Some((_, response)) => block_on(response),
             None => block_on(self.front.call(Call::Open(stored), &[])),
         };
-        let bytes = file.and_then(|file| map(&file).ok());
-        let bytes = bytes
-            .filter(|bytes| bytes.len() as u64 == stored.bytes)
+        let (opened, bytes) = file
+            .and_then(|file| Opened::map(stored, file))
+            .filter(|(_, bytes)| bytes.len() as u64 == stored.bytes)
             .ok_or(TaskError::Missing(stored))?;
-        let is_trusted = matches!(reply, Reply::TrustedFile);
+        let is_cryptographic = is_summary && self.order.exposes_summaries;
+        let digest = Digest { hash: stored.hash, is_cryptographic };
+        let is_trusted = matches!(reply, Reply::TrustedFile(stamp) if stamp == opened.stamp());
         if !(is_summary && is_trusted && is_resident(&bytes)) {
-            let mut hasher = Hasher::new(self.order, is_summary);
-            hasher.update(&bytes);
-            if hasher.finish() != stored.hash {
+            if !digest.fits(&bytes) {
                 return Err(TaskError::Missing(stored));
             }
             if is_summary && !is_trusted {
-                self.front.tell(&FromExecutor::Verified(stored.id), &[]);
+                self.front.tell(&FromExecutor::Verified(stored.id, opened.stamp()), &[]);
             }
         }
-        Ok(bytes)
+        Ok(self.inputs.watch(opened, bytes, digest))
     }
 
     fn threads(&self) -> &dyn Helpers {
@@ -144,23 +164,28 @@ impl Host for TaskHost<'_> {
     fn open_item(&self, stored: Stored, index: u32) -> Result<Bytes, TaskError> {
         let Response { reply, file, .. } =
             block_on(self.front.call(Call::OpenItem(stored, index), &[]));
-        let item = file.and_then(|file| map(&file).ok()).and_then(|bytes| match reply {
-            Reply::Item(range) => Some(bytes.slice_ref(bytes.get(range)?)),
+        let mapped = file.and_then(|file| Opened::map(stored, file));
+        let (opened, bytes) = mapped.ok_or(TaskError::Missing(stored))?;
+        let item = match reply {
+            Reply::Item(range) => bytes.get(range).map(|item| bytes.slice_ref(item)),
             _ => bundle::cut(&bytes, index),
-        });
-        item.ok_or(TaskError::Missing(stored))
+        };
+        let item = item.ok_or(TaskError::Missing(stored))?;
+        // The caller compares these bytes with their checksum.
+        let digest = Digest { hash: hash(&item), is_cryptographic: false };
+        Ok(self.inputs.watch(opened, item, digest))
     }
 
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {
         if bytes.len() <= self.inline_bytes_max(kind) {
-            self.front.tell(&FromExecutor::Inline(kind), bytes);
-            return Ok(());
+            return self.hand_over(&FromExecutor::Inline(kind), bytes);
         }
         self.write_file(Content::Other(kind), |file| file.write_all(bytes)).map(drop)
     }
 
     fn emit_saved(&self, kind: OutputKind, saved: Saved) {
-        self.front.tell(&FromExecutor::Saved(kind, saved), &[]);
+        // If it is held back, the task fails when it ends.
+        _ = self.hand_over(&FromExecutor::Saved(kind, saved), &[]);
     }
 
     fn inline_bytes_max(&self, kind: OutputKind) -> usize {
@@ -190,6 +215,7 @@ impl Host for TaskHost<'_> {
     }
 
     fn publish(&self, outcome: LinkOutcome) -> Result<(), TaskError> {
+        self.inputs.check()?;
         match block_on(self.front.call(Call::Publish(outcome), &[])).reply {
             Reply::Failed(reason) => Err(Failure::Unavailable(reason).into()),
             Reply::Full(reason) => Err(Failure::StoreFull(reason).into()),
@@ -273,7 +299,7 @@ pub(super) fn payload(name: &str, response: Response) -> Result<Bytes, contrail_
         Reply::NotFound => {
             Err(contrail_graph::Error::Damaged(format!("{name} is missing or short")))
         }
-        Reply::Done | Reply::TrustedFile | Reply::Item(_) | Reply::Frontier(_) => {
+        Reply::Done | Reply::TrustedFile(_) | Reply::Item(_) | Reply::Frontier(_) => {
             Ok(response.payload)
         }
     }

@@ -4,9 +4,12 @@ mod follower;
 mod fresh_objects;
 mod front;
 mod host;
+mod inputs;
 mod question;
 mod replay;
 mod scouting;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{Arc, mpsc};
 
@@ -69,6 +72,8 @@ pub fn serve_with(channel: Channel, inspectors: &[Inspector]) {
                 },
             }
         };
+        // A changed input explains any other failure.
+        let outcome = host.inputs.check().and(outcome);
         drop(host);
         release_memory();
         front.tell(&FromExecutor::Done(outcome), &[]);

@@ -230,7 +230,7 @@ impl WholeObjects for RecordingObjects {
             Reply::Failed(reason) | Reply::Full(reason) => {
                 Err(object_store::Error::Generic { store: "front", source: reason.into() })
             }
-            Reply::Done | Reply::TrustedFile | Reply::Item(_) | Reply::Frontier(_) => {
+            Reply::Done | Reply::TrustedFile(_) | Reply::Item(_) | Reply::Frontier(_) => {
                 Ok(response.payload)
             }
         }

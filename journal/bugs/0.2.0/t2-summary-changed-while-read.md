@@ -1,0 +1,21 @@
+# T2. A summary that changed while it was read gave wrong rows
+
+**Found by** the tester of the engine.
+
+**How it showed.** A page of zeros, written into a cached summary during an all-to-all query, gave wrong rows with status 0 in 3 of 16 trials.
+
+**Cause.** An executor hashed a file's mapping once, and then read the live mapping. Besides, the front took a verified file's stamp after the hash, and compared it before the executor mapped the file. A write in either gap was trusted.
+
+**Fix.** `child/inputs.rs` watches every file and item that a task maps, and is asked before each output, before a link is published, and when the task ends. A changed input is `Missing`, and is made again.
+
+- A file whose stamp has changed fails the task even if its bytes are right again. One that has only lost or gained a name is hashed again.
+- After a major page fault all inputs in use are hashed again, since a page may have come from the disk.
+- The stamp is taken before the hash, and travels with `Verified` and `TrustedFile`.
+
+**Not chosen.** Copying each input would count against the task's memory, and fail queries that fit today. Hashing before every output is quadratic in a large answer.
+
+**Still unseen.** A write that changes no stamp, as through a page that another process already has dirty in a shared mapping. A page that is evicted, and that another process reads back wrong before this one touches it.
+
+**Cost.** An `fstat` for each input in use and a `getrusage`, for each output. A bundle's item is hashed twice.
+
+**Tests.** `nothing_leaves_a_task_whose_summary_changed_while_it_was_read`, and those in `child/inputs.rs`. No test makes a disk return a bad page.
