@@ -1,6 +1,11 @@
 //! DWARF's entries, and the references between them, which may lead into another unit.
 
-use std::{cell::RefCell, collections::VecDeque, convert::Infallible, rc::Rc};
+use std::{
+    cell::{OnceCell, RefCell},
+    collections::{HashMap, VecDeque},
+    convert::Infallible,
+    rc::Rc,
+};
 
 use gimli::{AttributeValue, DebugInfoOffset, DwAt, DwTag, UnitOffset, constants as dw};
 
@@ -31,6 +36,9 @@ struct Units<'a> {
     starts: Vec<usize>,
     /// The units that were parsed last, by their starts.
     recent: RefCell<VecDeque<(usize, Parsed<'a>)>>,
+    /// The first few definitions of each class, by its name. They are sought only if one is needed.
+    classes: OnceCell<HashMap<String, Vec<DebugInfoOffset>>>,
+    meter: &'a Meter,
 }
 
 type Parsed<'a> = Rc<gimli::Unit<Reader<'a>>>;
@@ -42,6 +50,8 @@ const CHILDREN_MAX: usize = 1024;
 const ATTRIBUTES_MAX: usize = 64;
 const RECENT_UNITS_MAX: usize = 4;
 const SCOPES_MAX: usize = 64;
+const CLASSES_MAX: usize = 1 << 16;
+const DEFINITIONS_MAX: usize = 16;
 
 /// Leaves out the units that are malformed, and stops when time is up.
 pub(crate) fn for_each_unit<'a>(
@@ -57,9 +67,37 @@ pub(crate) fn for_each_unit<'a>(
     {
         starts.push(header.offset().0);
     }
-    let all = Rc::new(Units { dwarf, starts, recent: RefCell::default() });
+    let all = Rc::new(Units {
+        dwarf,
+        starts,
+        recent: RefCell::default(),
+        classes: OnceCell::new(),
+        meter,
+    });
     let starts = all.starts.iter().take_while(|_| meter.renew());
     starts.filter_map(|&start| Unit::at(&all, start)).for_each(|unit| visit(&unit));
+}
+
+fn find_classes(all: &Rc<Units<'_>>) -> HashMap<String, Vec<DebugInfoOffset>> {
+    let mut classes = HashMap::<_, Vec<_>>::new();
+    for &start in all.starts.iter().take_while(|_| all.meter.renew()) {
+        let Some(unit) = Unit::at(all, start) else { continue };
+        let mut entries = unit.parsed.entries();
+        while classes.len() < CLASSES_MAX
+            && all.meter.renew()
+            && let Ok(Some(entry)) = entries.next_dfs()
+        {
+            if is_class(entry)
+                && !entry.has_attr(dw::DW_AT_declaration)
+                && let Some(name) = unit.entry(entry).name()
+            {
+                let known = classes.entry(name).or_default();
+                known.push(DebugInfoOffset(start + entry.offset().0));
+                known.truncate(DEFINITIONS_MAX);
+            }
+        }
+    }
+    classes
 }
 
 impl<'a> Unit<'a> {
@@ -141,6 +179,20 @@ impl<'a> Entry<'a> {
         chain.find(|kind| kind.tag() != dw::DW_TAG_typedef && !kind.is_qualifier())
     }
 
+    /// Of a class that is only declared here, the definition if there is one. Compilers describe a class
+    /// only in the unit that has its constructor or its table of methods.
+    pub(crate) fn definition(self) -> Entry<'a> {
+        let find = || {
+            let all = &self.unit.all;
+            let namesakes = all.classes.get_or_init(|| find_classes(all)).get(&self.name()?)?;
+            let scope = self.scope(all.meter)?;
+            let at = |&offset| self.follow(AttributeValue::DebugInfoRef(offset));
+            namesakes.iter().filter_map(at).find(|it| it.scope(all.meter).as_ref() == Some(&scope))
+        };
+        let is_declared = is_class(&self.raw) && self.raw.has_attr(dw::DW_AT_declaration);
+        is_declared.then(find).flatten().unwrap_or(self)
+    }
+
     pub(crate) fn is_qualifier(&self) -> bool {
         matches!(
             self.tag(),
@@ -198,6 +250,10 @@ impl<'a> Entry<'a> {
         let raw = unit.parsed.entry(offset).ok().filter(is_modest)?;
         Some(Entry { unit, raw })
     }
+}
+
+pub(crate) fn is_class(entry: &RawEntry<'_>) -> bool {
+    [dw::DW_TAG_structure_type, dw::DW_TAG_union_type, dw::DW_TAG_class_type].contains(&entry.tag())
 }
 
 fn is_modest(entry: &RawEntry<'_>) -> bool {

@@ -9,7 +9,7 @@ use crate::{
     meter::Meter,
     sections::Sections,
     storage::Storage,
-    types::{Bits, Part},
+    types::{Bits, Member, Part},
     values::Format,
 };
 
@@ -44,6 +44,10 @@ pub enum GlobalError {
     Ambiguous(Vec<String>),
     #[error("there is no field {0}; the fields there are: {fields}", fields = .1.join(", "))]
     NoField(String, Vec<String>),
+    #[error("several base classes have that field; write one of: {}", .0.join(", "))]
+    AmbiguousField(Vec<String>),
+    #[error("{0} is a field of a virtual base class, whose place only the running program knows")]
+    Virtual(String),
     #[error("there is no element {0}; the array has {1}")]
     NoElement(u64, u64),
     #[error(
@@ -68,6 +72,7 @@ struct Path<'t> {
 
 #[derive(Clone, Copy)]
 enum Step<'t> {
+    /// It may begin with base classes, as `Buyer::id` does.
     Field(&'t str),
     Element(u64),
 }
@@ -76,6 +81,8 @@ enum Step<'t> {
 struct Candidate {
     address: u64,
     file: String,
+    /// The file and the line.
+    place: String,
     /// Empty outside all functions, classes and namespaces.
     scope: String,
     global: Result<Global, GlobalError>,
@@ -93,9 +100,14 @@ impl Global {
         if found.len() <= 1 {
             return found.pop().map_or_else(|| path.in_symbol_table(elf), |only| only.global);
         }
-        let full_name = |Candidate { file, scope, .. }: &Candidate| {
+        let full_name = |Candidate { file, place, scope, .. }: &Candidate| {
             let shares_file = found.iter().filter(|other| other.file == *file).count() > 1;
-            let qualifier = if shares_file && !scope.is_empty() { scope } else { file };
+            let twins = found.iter().filter(|other| (&other.file, &other.scope) == (file, scope));
+            let qualifier = match twins.count() {
+                2.. => place,
+                _ if shares_file && !scope.is_empty() => scope,
+                _ => file,
+            };
             format!("{qualifier}:{}", path.variable)
         };
         let names = Vec::from_iter(found.iter().map(full_name));
@@ -130,8 +142,13 @@ impl Global {
 
 impl<'t> Path<'t> {
     fn parse(text: &'t str) -> Option<Path<'t>> {
-        let (qualifier, rest) = match text.rsplit_once(':') {
-            Some((qualifier, rest)) => (Some(qualifier.trim_end_matches(':')), rest),
+        // The colons of `deal.Buyer::id` end no qualifier, but that of `main.c:total` does.
+        let ends_qualifier = |&(at, _): &(usize, &str)| {
+            let is_double = text[..at].ends_with(':') || text[at + 1..].starts_with(':');
+            !(is_double && text[..at].contains(['.', '-']))
+        };
+        let (qualifier, rest) = match text.rmatch_indices(':').find(ends_qualifier) {
+            Some((at, _)) => (Some(text[..at].trim_end_matches(':')), &text[at + 1..]),
             None => (None, text),
         };
         let name = |text: &'t str| {
@@ -141,8 +158,12 @@ impl<'t> Path<'t> {
         let ((variable, mut rest), mut steps) = (name(rest)?, Vec::new());
         while !rest.is_empty() {
             if let Some(after) = rest.strip_prefix('.').or_else(|| rest.strip_prefix("->")) {
-                let field;
-                (field, rest) = name(after)?;
+                rest = name(after)?.1;
+                let (whole, _) = after.split_once(['.', '[', '-']).unwrap_or((after, ""));
+                if let Some(last) = whole.rfind("::") {
+                    rest = name(&after[last + 2..])?.1;
+                }
+                let field = &after[..after.len() - rest.len()];
                 steps.push(Step::Field(field));
             } else {
                 let index;
@@ -172,14 +193,17 @@ impl<'t> Path<'t> {
         let storage = Storage::of(variable)?;
         variable.name().filter(|name| name == self.variable)?;
         let (file, scope) = (variable.source_file().unwrap_or_default(), variable.scope(meter)?);
+        let place = format!("{file}:{}", variable.number(dw::DW_AT_decl_line).unwrap_or(0));
         let fits = |wanted: &str| {
             format!("::{scope}").ends_with(&format!("::{wanted}"))
-                || !wanted.is_empty() && std::path::Path::new(&file).ends_with(wanted)
+                || !wanted.is_empty()
+                    && [&file, &place].iter().any(|it| std::path::Path::new(it).ends_with(wanted))
         };
         self.qualifier.is_none_or(fits).then(|| Candidate {
             address: storage.first_address(),
             global: self.follow(variable, &storage),
             file,
+            place,
             scope,
         })
     }
@@ -228,16 +252,7 @@ impl Step<'_> {
     fn take<'a>(self, part: &Part<'a>) -> Result<Part<'a>, GlobalError> {
         match (self, part.dimensions.first()) {
             (Step::Field(name), _) if part.is_structure() => {
-                let members = part.members().ok_or(GlobalError::Unplaced)?;
-                // A class's own member hides that of a base class, which comes earlier.
-                let Some(member) = members.iter().rfind(|member| member.name == name) else {
-                    let names = members.into_iter().map(|member| member.name);
-                    return Err(GlobalError::NoField(
-                        name.into(),
-                        names.take(FIELDS_LISTED_MAX).collect(),
-                    ));
-                };
-                Ok(member.part.clone())
+                field_among(&part.members().ok_or(GlobalError::Unplaced)?, name)
             }
             (Step::Element(_), Some(0)) => Err(GlobalError::Unplaced),
             (Step::Element(index), Some(&count)) if index >= count => {
@@ -245,6 +260,29 @@ impl Step<'_> {
             }
             (Step::Element(index), Some(_)) => part.element(index).ok_or(GlobalError::Unplaced),
             _ => Err(GlobalError::WrongKind),
+        }
+    }
+}
+
+/// Looks a field up as C++ does.
+fn field_among<'a>(members: &[Member<'a>], written: &str) -> Result<Part<'a>, GlobalError> {
+    let is_meant = |member: &&Member<'_>| {
+        let (mut words, mut bases) = (written.rsplit("::"), member.bases.iter().rev());
+        member.full_name() == written
+            || words.next() == Some(&member.name) && words.all(|word| bases.any(|it| it == word))
+    };
+    let meant = Vec::from_iter(members.iter().filter(is_meant));
+    let visible = meant.iter().filter(|member| !meant.iter().any(|other| other.hides(member)));
+    match &Vec::from_iter(visible)[..] {
+        [] => {
+            let names = members.iter().take(FIELDS_LISTED_MAX).map(|member| member.name.clone());
+            Err(GlobalError::NoField(written.into(), names.collect()))
+        }
+        all if all.iter().all(|it| it.is_virtual) => Err(GlobalError::Virtual(written.into())),
+        [only] => Ok(only.part.clone()),
+        several => {
+            let names = several.iter().take(FIELDS_LISTED_MAX).map(|member| member.full_name());
+            Err(GlobalError::AmbiguousField(names.collect()))
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The parts of a variable by its type: where each lies, and what it is called.
 
-use std::ops::Range;
+use std::{ops::Range, rc::Rc};
 
 use gimli::{AttributeValue, Operation, constants as dw};
 
-use crate::entries::{CHAIN_LENGTH_MAX, Entry};
+use crate::entries::{CHAIN_LENGTH_MAX, Entry, is_class};
 
 /// A variable, or a member or an element of one.
 #[derive(Clone)]
@@ -22,6 +22,10 @@ pub(crate) struct Part<'a> {
 
 pub(crate) struct Member<'a> {
     pub(crate) name: String,
+    /// The base classes through which it is inherited, the outermost first.
+    pub(crate) bases: Vec<String>,
+    /// One of those is virtual. Only the running program knows where that lies, so the part's offset is void.
+    pub(crate) is_virtual: bool,
     pub(crate) part: Part<'a>,
 }
 
@@ -74,12 +78,30 @@ pub(crate) fn is_pointer(kind: &Entry<'_>) -> bool {
     )
 }
 
+fn is_virtual_base(entry: &Entry<'_>) -> bool {
+    entry.tag() == dw::DW_TAG_inheritance && entry.raw.has_attr(dw::DW_AT_virtuality)
+}
+
+impl Member<'_> {
+    /// Such as `Buyer::id`.
+    pub(crate) fn full_name(&self) -> String {
+        self.bases.iter().rfold(self.name.clone(), |name, base| format!("{base}::{name}"))
+    }
+
+    /// A class's own member hides those of its bases that have the same name.
+    pub(crate) fn hides(&self, other: &Member<'_>) -> bool {
+        self.name == other.name
+            && self.bases.len() < other.bases.len()
+            && other.bases.starts_with(&self.bases)
+    }
+}
+
 impl<'a> Part<'a> {
     /// All of a variable or a member, or of what a pointer type points to.
     pub(crate) fn of(entry: &Entry<'a>, offset: u64) -> Option<Part<'a>> {
         let (mut typed, mut dimensions) = (entry.clone(), Vec::new());
         for _ in 0..CHAIN_LENGTH_MAX {
-            let kind = typed.plain_type()?;
+            let kind = typed.plain_type()?.definition();
             if kind.tag() != dw::DW_TAG_array_type {
                 let declared = typed.declared_type()?;
                 return Some(Part { offset, kind, declared, dimensions, bits: None });
@@ -105,8 +127,7 @@ impl<'a> Part<'a> {
     }
 
     pub(crate) fn is_structure(&self) -> bool {
-        let kinds = [dw::DW_TAG_structure_type, dw::DW_TAG_union_type, dw::DW_TAG_class_type];
-        self.dimensions.is_empty() && kinds.contains(&self.kind.tag())
+        self.dimensions.is_empty() && is_class(&self.kind.raw)
     }
 
     /// How a number's bits are read. An enum may leave that to its underlying type.
@@ -126,21 +147,29 @@ impl<'a> Part<'a> {
     /// Those of anonymous members and of base classes count as the structure's own. `None` if this
     /// is no structure, or its members are too many.
     pub(crate) fn members(&self) -> Option<Vec<Member<'a>>> {
-        // The entries still to look at, the next one last, each with its structure's offset.
-        let children_of = |part: &Part<'a>| {
-            let children = part.is_structure().then(|| part.kind.children())??;
-            Some(Vec::from_iter(children.into_iter().rev().map(|child| (part.offset, child))))
+        // The entries still to look at, the next one last, each with the structure that has it.
+        let children_of = |holder: Member<'a>| {
+            let children = holder.part.is_structure().then(|| holder.part.kind.children())??;
+            let holder = Rc::new(holder);
+            Some(Vec::from_iter(children.into_iter().rev().map(|child| (holder.clone(), child))))
         };
-        let (mut pending, mut members, mut anonymous) = (children_of(self)?, Vec::new(), 0);
-        while let Some((base, entry)) = pending.pop() {
-            let Some(part) = Part::of_member(&entry, base) else { continue };
+        let (name, bases, is_virtual) = Default::default();
+        let mut pending = children_of(Member { name, bases, is_virtual, part: self.clone() })?;
+        let (mut members, mut anonymous) = (Vec::new(), 0);
+        while let Some((holder, entry)) = pending.pop() {
+            let Some(part) = Part::of_member(&entry, holder.part.offset) else { continue };
+            let (mut bases, is_virtual) =
+                (holder.bases.clone(), holder.is_virtual || is_virtual_base(&entry));
             match entry.name() {
-                Some(name) => members.push(Member { name, part }),
+                Some(name) => members.push(Member { name, bases, is_virtual, part }),
                 None if !part.is_structure() => {}
                 None if anonymous == ANONYMOUS_MEMBERS_MAX => return None,
                 None => {
                     anonymous += 1;
-                    pending.extend(children_of(&part)?);
+                    let is_base = entry.tag() == dw::DW_TAG_inheritance;
+                    bases.extend(is_base.then(|| part.kind.name().unwrap_or_default()));
+                    let name = String::new();
+                    pending.extend(children_of(Member { name, bases, is_virtual, part })?);
                 }
             }
         }
@@ -186,7 +215,7 @@ impl<'a> Part<'a> {
         let has_bits =
             |part: &Part<'_>| part.bits.is_some() && bytes.clone().any(|it| part.covers(it));
         let mut members = self.members()?;
-        members.retain(|member| has_all(&member.part) || has_bits(&member.part));
+        members.retain(|it| !it.is_virtual && (has_all(&it.part) || has_bits(&it.part)));
         members.pop().filter(|last| members.is_empty() && has_all(&last.part))
     }
 
@@ -195,7 +224,7 @@ impl<'a> Part<'a> {
         offset.checked_sub(self.offset).is_some_and(|within| within < self.size().unwrap_or(1))
     }
 
-    /// `None` unless `entry` is a member or a base class with a fixed place in its structure.
+    /// `None` unless `entry` is a member or a base class.
     fn of_member(entry: &Entry<'a>, base: u64) -> Option<Part<'a>> {
         let is_static = entry.raw.has_attr(dw::DW_AT_declaration);
         if is_static || !matches!(entry.tag(), dw::DW_TAG_member | dw::DW_TAG_inheritance) {
@@ -203,6 +232,7 @@ impl<'a> Part<'a> {
         }
         let offset = match entry.raw.attr_value(dw::DW_AT_data_member_location) {
             None => 0,
+            Some(_) if is_virtual_base(entry) => 0,
             Some(AttributeValue::Exprloc(sum)) => {
                 match sum.operations(entry.unit.raw().encoding()).next() {
                     Ok(Some(Operation::PlusConstant { value })) => value,

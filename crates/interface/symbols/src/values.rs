@@ -4,7 +4,7 @@ use gimli::constants as dw;
 
 use crate::{
     entries::CHAIN_LENGTH_MAX,
-    types::{Bits, Part, is_pointer},
+    types::{Bits, Member, Part, is_pointer},
 };
 
 /// How to show some bytes of a variable. It outlives the debug information that it was made from.
@@ -28,7 +28,7 @@ enum Shape {
     Structure(Vec<(String, Format)>),
     /// A type that is not understood.
     Bytes,
-    /// A part that is too deep or too late to be shown.
+    /// A part that is too deep or too late to be shown, or whose place is unknown.
     Omitted,
 }
 
@@ -66,8 +66,13 @@ impl Format {
         } else if let Some(element) = part.element(0) {
             Shape::Array(Box::new(inner(&element)))
         } else if let Some(members) = part.members().filter(|members| !members.is_empty()) {
-            let members = members.into_iter().take(VALUES_SHOWN_MAX + 1);
-            Shape::Structure(members.map(|member| (member.name, inner(&member.part))).collect())
+            let show = |member: &Member<'_>| {
+                let is_shared = members.iter().filter(|it| it.name == member.name).count() > 1;
+                let name = if is_shared { member.full_name() } else { member.name.clone() };
+                let omitted = Format { offset: 0, size: 0, shape: Shape::Omitted };
+                (name, if member.is_virtual { omitted } else { inner(&member.part) })
+            };
+            Shape::Structure(members.iter().take(VALUES_SHOWN_MAX + 1).map(show).collect())
         } else {
             scalar(part, size)
         };

@@ -192,3 +192,34 @@ fn classes_and_namespaces_tell_variables_apart() {
         }
     }
 }
+
+fn with_classes() -> [Vec<u8>; 2] {
+    [gcc, clang].map(|compiler| compiler("-O1 -fno-rtti -fno-exceptions classes.cpp till.cpp"))
+}
+
+#[test]
+fn an_inherited_field_is_the_one_that_cpp_means_or_is_refused_with_the_reason() {
+    for elf in with_classes() {
+        let offered = vec!["Buyer::id".into(), "Seller::id".into()];
+        assert_eq!(Global::find(&elf, "deal.id"), Err(GlobalError::AmbiguousField(offered)));
+        for (name, value) in [
+            ("deal.Buyer::id", "1"),
+            ("classes.cpp:deal.Seller::id", "3"),
+            ("deal.rank", "4"),
+            ("deal.Buyer::rank", "2"),
+            ("deal", "{Buyer::id = 1, Buyer::rank = 2, Seller::id = 3, rank = 4}"),
+        ] {
+            assert_eq!(initial_value(&elf, name).1.unwrap(), value, "{name}");
+        }
+        assert_eq!(Global::find(&elf, "shop.name"), Err(GlobalError::Virtual("name".into())));
+        assert!(initial_value(&elf, "shop").1.unwrap().contains("name = ..."));
+    }
+}
+
+#[test]
+fn a_class_is_found_in_the_unit_of_its_constructor() {
+    for elf in with_classes() {
+        assert_eq!(initial_value(&elf, "till").1.unwrap(), "{total = 0}");
+        assert_eq!(initial_value(&elf, "till.total").0.unwrap(), "int");
+    }
+}

@@ -1,0 +1,17 @@
+// Inherited fields, and a class that is described only beside its constructor. It is compiled, and never run.
+#include "till.h"
+
+struct Buyer { int id = 1, rank = 2; };
+struct Seller { int id = 3; };
+struct Deal : Buyer, Seller { int rank = 4; } deal;
+
+struct Named { int name; };
+struct Shop : virtual Named { int stock; } shop;
+
+Till till;
+
+extern "C" void _start()
+{
+    static void *const all[] = {&deal, &shop, &till};
+    __asm__ volatile("ecall" : : "r"(all) : "memory");
+}

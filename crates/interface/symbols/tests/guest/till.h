@@ -1,0 +1,1 @@
+struct Till { Till(); int total; };

@@ -1,0 +1,14 @@
+# T5, R6. `--variable` picked the wrong base's field, or refused a C++ object
+
+**Found by** the testers of the engine (T5) and of the kit (R6).
+
+**How it showed.** With `struct Deal : Buyer, Seller`, `deal.id` gave `Seller::id` with no word of the other. A virtual base's field "did not exist". An object whose constructor was in another file had no fields.
+
+**Cause.** Members were flattened, and the last of a name was taken. A base whose offset is an expression was dropped. Clang describes a class only in its constructor's unit, and the lookup stopped at the declaration.
+
+**Fix.** A member knows its bases. One hides another only if it lies on the way to it, several are an error that offers `Buyer::id`, and that form is accepted. A declared class is looked up in all units, by name and scope.
+Two statics of one name in one function are offered as `FILE:LINE:NAME`.
+
+**Left.** A virtual base's field is refused with the true reason, and shown as `...` in its object. Its offset is in the guest's memory, and places are found before the replay.
+
+**Tests.** `an_inherited_field_is_the_one_that_cpp_means_or_is_refused_with_the_reason`, `a_class_is_found_in_the_unit_of_its_constructor`.
