@@ -116,7 +116,10 @@ impl Catalog {
             return Ok(Some(present(&length_key(id, other.folder))));
         }
         let is_in_the_way = |pin: &&KeyValue| {
-            remover.is_none_or(|user| user.administrator || pin.value() == user.name.as_bytes())
+            // A pin names no user if its query is done, and so cannot be cancelled.
+            let can_cancel =
+                |user: &User| user.administrator || pin.value() == user.name.as_bytes();
+            remover.is_none_or(|user| !pin.value().is_empty() && can_cancel(user))
         };
         let pins = self.etcd.list(&pins_key(id)).await?;
         if let Some(pin) = pins.iter().find(is_in_the_way) {

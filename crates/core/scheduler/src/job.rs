@@ -142,6 +142,9 @@ pub enum Failure {
     /// Worth trying again.
     #[error("the recording cannot be reached: {0}")]
     Unavailable(String),
+    /// Its machines have killed or frozen a task, or lost its files. Worth trying again.
+    #[error("the query's tasks keep being interrupted: {0}")]
+    Interrupted(String),
     /// The recording is damaged, or its replay diverges.
     #[error("{0}")]
     Recording(String),

@@ -206,7 +206,8 @@ impl Run {
         run
     }
 
-    /// All attempts at a link are one job, and a node can be only one client of that.
+    /// All attempts at a link are one job, and a node can be only one client of that. It is busy
+    /// until an earlier attempt has stopped.
     pub(crate) fn of_link(
         engine: &Engine,
         link: QueryId,
@@ -219,7 +220,7 @@ impl Run {
         run.job = Some(driver.with_peer(|peer| {
             let mut wakers = lock(&driver.wakers);
             if wakers.keys().any(|job| job.query == link) {
-                return Err(Failure::Unavailable("an earlier attempt has yet to stop".into()));
+                return Err(Failure::Busy);
             }
             let id = peer.submit(link, Arc::new(job), admission, 0);
             wakers.insert(id, run.wake.clone());

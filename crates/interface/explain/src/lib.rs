@@ -258,7 +258,10 @@ impl From<Error> for ApiError {
             Error::Engine(Failure::Busy) => return ApiError::busy(error, 2),
             Error::NoSuchByte { .. } | Error::ExpiredByte { .. } => ErrorCode::InvalidQuery,
             Error::Recording(error) if error.is_transient() => ErrorCode::Unavailable,
-            Error::Engine(Failure::Unavailable(_)) | Error::Unsettled => ErrorCode::Unavailable,
+            Error::Engine(
+                Failure::Unavailable(_) | Failure::Interrupted(_) | Failure::NodeAway(_),
+            )
+            | Error::Unsettled => ErrorCode::Unavailable,
             Error::Engine(Failure::Recording(_)) | Error::Recording(_) => ErrorCode::BadRecording,
             Error::Engine(Failure::OverBudget(_)) => ErrorCode::OverBudget,
             Error::Engine(Failure::Crashed(_)) => ErrorCode::Crashed,

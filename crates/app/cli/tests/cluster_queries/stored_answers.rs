@@ -98,6 +98,13 @@ impl Bench {
     /// A query whose reader has had `end`. Before any of its answer is stored, the node stops and
     /// the store fills up.
     async fn promise_answer(&mut self, recording: &str, used_ratio: f64) -> String {
+        let id = self.promise_answer_and_stop(recording).await;
+        self.report_space(used_ratio);
+        self.node = NodeTask::start(self.settings.clone());
+        id
+    }
+
+    async fn promise_answer_and_stop(&mut self, recording: &str) -> String {
         let (site, (query, expected)) = (&self.site, echo(ECHOES));
         ended(&site.client, &site.client.submit(recording, &query).await.unwrap().id).await;
         site.on(GATEWAYS, TestCluster::pause);
@@ -106,8 +113,6 @@ impl Bench {
         self.node.stop().await;
         site.on(GATEWAYS, TestCluster::kill);
         site.on(GATEWAYS, TestCluster::start);
-        self.report_space(used_ratio);
-        self.node = NodeTask::start(self.settings.clone());
         id
     }
 
@@ -120,6 +125,13 @@ impl Bench {
         ann.upload(&copy, "hers", &|_, _| ()).await.unwrap();
         reader.delete_recording(id).await.unwrap();
         (recording, ann)
+    }
+
+    async fn await_no_recordings(&self) {
+        let store = Gateways::connect(&self.settings.store).unwrap();
+        let is_empty =
+            async || store.list(Some(&"recordings".into())).try_next().await.unwrap().is_none();
+        eventually("the recording leaves the store", is_empty).await;
     }
 
     async fn assert_outlives_recording(&mut self, id: &str, recording: &str) {
@@ -149,6 +161,24 @@ async fn an_answer_whose_end_was_sent_is_stored_though_the_store_fills_up() {
     assert_eq!(code(deletion), ErrorCode::RecordingInUse);
     bench.report_space(ROOMY);
     bench.assert_outlives_recording(&id, &recording).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_whose_end_was_sent_is_stored_though_its_attempts_crash_and_its_recording_goes() {
+    let mut bench = Bench::start(Limits::default()).await;
+    let recording = bench.site.record_echo(ECHOES).await;
+    let id = bench.promise_answer_and_stop(&recording).await;
+    let crashing = Launcher::Thread(|channel| drop(channel.receive()));
+    bench.node = NodeTask::with_executors(bench.settings.clone(), crashing);
+    assert_eq!(ended(&bench.site.client, &id).await.state, QueryState::Done);
+    bench.site.delete_once_unused(&recording).await;
+
+    // Nobody reads the answer, and the node has nothing but what the store has kept for it.
+    bench.settings.data.push("empty");
+    bench.restart().await;
+    bench.await_no_recordings().await;
+    bench.restart().await;
+    assert_answer(&bench.site.client, &id, &echo(ECHOES).1).await;
 }
 
 /// The cleaner empties the folder while etcd has lost the query, which a backup then brings back.
@@ -190,10 +220,7 @@ async fn anothers_query_keeps_no_owner_from_deleting_and_still_gets_its_answer()
     bench.restart().await;
     assert_answer(&reader, &query, &echo(ECHOES).1).await;
     bench.report_space(ROOMY);
-    let store = Gateways::connect(&bench.settings.store).unwrap();
-    let is_empty =
-        async || store.list(Some(&"recordings".into())).try_next().await.unwrap().is_none();
-    eventually("the recording leaves the store", is_empty).await;
+    bench.await_no_recordings().await;
     bench.restart().await;
     assert_answer(&reader, &query, &echo(ECHOES).1).await;
 }

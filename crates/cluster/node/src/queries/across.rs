@@ -143,7 +143,7 @@ impl ClusterSite {
         if let Some(run) = self.first_step.lock().unwrap().take() {
             return Ok(run);
         }
-        self.queries.find_workers(recording, query.policy).await.map_err(Stop::TransientFailure)?;
+        self.queries.find_workers(recording, query.policy).await.map_err(|_| Stop::Postponed)?;
         let attempt = (0, self.record.failures.lost().len() >= DEATHS_TO_QUARANTINE);
         Ok(self.engine.resume(new_id(), attempt, recording, query.clone(), self.source).await?)
     }

@@ -20,6 +20,7 @@ use super::leases::LEASE_LIFE;
 use super::links::{LinkEnd, end_link};
 use super::query_store::{Ownership, StoredAnswer};
 use super::record::{Job, Link, Question, Record};
+use super::setbacks::Effort;
 use super::state::{Event, Outcome};
 use super::work::{Destination, Product, Stop, Work};
 use super::writer_memory::WriterMemory;
@@ -33,11 +34,6 @@ const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const CHECKS_PER_FIRST_MARK: u64 = 5;
 /// After this long without word from etcd, readers are sent to look for a successor.
 const DOUBT_AFTER: Duration = LEASE_LIFE.saturating_mul(2);
-/// A job waits at least five minutes for a store that is out of reach, or for the only node that is large enough.
-const TRANSIENT_FAILURES_MAX: u32 = 300;
-pub(super) const TRANSIENT_FAILURE_PAUSE: Duration = Duration::from_secs(1);
-/// A query whose answer is owed never gives up, and then pauses this long.
-const OWED_FAILURE_PAUSE: Duration = Duration::from_secs(10);
 /// A coordinator that has been cut off for this long lets another node try. The time doubles with
 /// each attempt, and the last attempt keeps the job, since all nodes may be in the same state.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(500);
@@ -61,6 +57,8 @@ struct Coordinator {
     /// The ownership's record, as amended since.
     record: Mutex<Record>,
     suspect_slot: Mutex<Option<OwnedSemaphorePermit>>,
+    /// The attempt's age when it last advanced.
+    worked: Mutex<Duration>,
 }
 
 impl Queries {
@@ -77,7 +75,8 @@ impl Queries {
             }
             let (queries, part_store) = (self.clone(), part_store.clone());
             let (record, suspect_slot) = (record.clone().into(), slot.into());
-            Coordinator { queries, attempt, ownership, part_store, record, suspect_slot }
+            let worked = Mutex::default();
+            Coordinator { queries, attempt, ownership, part_store, record, suspect_slot, worked }
         };
         let task = match record.job.clone() {
             Job::Link(link) => coordinator(Arc::new(Attempt::of_link())).link(link, run).boxed(),
@@ -227,7 +226,7 @@ impl Coordinator {
         let Record { state, failures, .. } = self.record();
         match stop {
             Stop::Failed(error)
-                if state.deserves_retry(error.code, failures.transient_failures) =>
+                if state.deserves_retry(error.code, failures.setbacks.failures_by(error.code)) =>
             {
                 self.retry_later(error).await;
             }
@@ -243,10 +242,7 @@ impl Coordinator {
                 Some(deletion) => self.finish(Outcome::Failed(deletion), None).await,
                 None => self.retry_later(error).await,
             },
-            Stop::NoMemory => {
-                self.record.lock().unwrap().failures.prefer_another_node();
-                self.let_go().await;
-            }
+            Stop::Postponed => self.pass_on_after(Duration::ZERO).await,
             Stop::LetGo => self.let_go().await,
         }
     }
@@ -300,6 +296,9 @@ impl Coordinator {
                     return;
                 }
                 recent.push(&self.attempt.progress());
+                if recent.has_just_advanced() {
+                    *self.worked.lock().unwrap() = self.attempt.age();
+                }
                 if ownership.record.attempts > 1 || check % CHECKS_PER_FIRST_MARK == 0 {
                     self.move_mark(&recent).await;
                 }
@@ -434,25 +433,20 @@ impl Coordinator {
         true
     }
 
+    /// An owed answer is never given up for a cause that may pass.
     async fn retry_later(&self, error: ApiError) {
         tracing::warn!(%error, "the attempt failed");
-        // Each attempt at a link may run for minutes before it finds the store full, and any may have waited for a node.
-        let is_slow = matches!(self.ownership.record.job, Job::Link(_))
-            || error.code == ErrorCode::OverBudget;
-        let seconds = if is_slow { self.attempt.age().as_secs() } else { 0 };
-        self.record.lock().unwrap().failures.transient_failures += 1 + seconds as u32;
-        let Record { state, failures, .. } = self.record();
-        let pause = if failures.transient_failures < TRANSIENT_FAILURES_MAX {
-            TRANSIENT_FAILURE_PAUSE
-        } else if state.is_owed() {
-            OWED_FAILURE_PAUSE
-        } else {
-            let code = match error.code {
-                code @ (ErrorCode::StoreFull | ErrorCode::OverBudget) => code,
-                _ => ErrorCode::StoreFailed,
-            };
-            return self.finish(Outcome::Failed(ApiError::new(code, error)), None).await;
-        };
+        let worked = *self.worked.lock().unwrap();
+        let effort = Effort { worked, stood_still: self.attempt.age().saturating_sub(worked) };
+        let verdict = self.record.lock().unwrap().failures.setbacks.add(error.code, effort);
+        if verdict.has_lasted && !self.record().state.is_owed() {
+            return self.finish(Outcome::Failed(error), None).await;
+        }
+        self.pass_on_after(verdict.pause).await;
+    }
+
+    async fn pass_on_after(&self, pause: Duration) {
+        self.record.lock().unwrap().failures.prefer_another_node();
         self.queries.parts.leave.run_until_cancelled(sleep(pause)).await;
         self.let_go().await;
     }

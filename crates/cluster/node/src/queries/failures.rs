@@ -10,6 +10,8 @@ use contrail_api::Progress;
 use contrail_peers::PeerId;
 use serde::{Deserialize, Serialize};
 
+use super::setbacks::Setbacks;
+
 /// From this many deaths on, a query is kept from stopping more nodes than that at a time.
 pub(super) const DEATHS_TO_QUARANTINE: usize = 2;
 /// From this many deaths on, a query gets a coordinator that has no other suspect, so that a
@@ -31,7 +33,9 @@ pub(super) struct FailureHistory {
     /// Earlier ones that did not.
     lost: Vec<PeerId>,
     /// Attempts that ended in a way that the next may not, as when the store is out of reach.
-    pub(super) transient_failures: u32,
+    transient_failures: u32,
+    #[serde(default, skip_serializing_if = "Setbacks::is_empty")]
+    pub(super) setbacks: Setbacks,
     /// The mark.
     pub(super) furthest: Advance,
 }
@@ -61,13 +65,17 @@ impl FailureHistory {
         self.holder = None;
     }
 
-    /// The node of a transient failure gives way to the others. This does not add up as those do.
+    /// The node of a transient failure gives way to the others.
     pub(super) fn prefer_another_node(&mut self) {
-        self.transient_failures = self.transient_failures.max(1);
+        self.transient_failures = self.transient_failures.saturating_add(1);
+    }
+
+    pub(super) fn prefers_another_node(&self) -> bool {
+        self.transient_failures > 0
     }
 
     pub(super) fn is_clear(&self) -> bool {
-        self.lost.is_empty() && self.transient_failures == 0
+        self.lost.is_empty() && !self.prefers_another_node()
     }
 
     /// If the attempt is well past the mark, moves the mark, forgives everything, and says so.
@@ -114,6 +122,11 @@ impl Advance {
 impl RecentAdvances {
     pub(super) fn new() -> RecentAdvances {
         RecentAdvances([Advance::default(); CHECKS_TO_SURVIVE + 1].into())
+    }
+
+    /// Whether the attempt has come further since the check before the last.
+    pub(super) fn has_just_advanced(&self) -> bool {
+        self.0[CHECKS_TO_SURVIVE] > self.0[CHECKS_TO_SURVIVE - 1]
     }
 
     pub(super) fn push(&mut self, progress: &Progress) {

@@ -25,6 +25,7 @@ mod local;
 mod local_tests;
 mod members;
 mod on_demand;
+mod owed_answers;
 mod quarantine;
 mod query_store;
 #[cfg(test)]
@@ -38,6 +39,7 @@ mod record_format;
 mod relay;
 mod results;
 mod saves;
+mod setbacks;
 mod shares;
 mod sinks;
 mod state;

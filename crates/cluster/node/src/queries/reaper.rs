@@ -1,5 +1,5 @@
-//! Looking after the queries that nobody is waiting for: adopting orphans, deleting the parts of
-//! answers that were given up or whose queries etcd has lost, and expiry.
+//! Looking after the queries that nobody is waiting for: adopting orphans, storing owed answers, deleting
+//! the parts of answers that were given up or whose queries etcd has lost, and expiry.
 //!
 //! The few members with the lowest IDs do this, so its cost does not grow with the cluster. They
 //! poll, which needs no trust in a watch, and they need no election, since each step is fenced.
@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::Queries;
 use super::calendar::Calendar;
+use super::owed_answers::Arrears;
 use super::query_store::{QuerySnapshot, RECORDS_PER_READ};
 use crate::health::HealthCondition;
 use crate::stored::unavailable;
@@ -36,6 +37,8 @@ const EXPIRY_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const EXPIRIES_AT_ONCE: usize = 16;
 /// Leftovers are deleted in the round after the one that finds them, when their coordinator has stopped.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// Between the rounds in which owed answers are looked for.
+const DEBT_INTERVAL: Duration = Duration::from_secs(5);
 /// Looking for strays lists the store, which is too dear to do much more often.
 const STRAY_INTERVAL_MAX: Duration = Duration::from_secs(600);
 
@@ -88,7 +91,18 @@ impl Queries {
                 }
             }
         };
-        tokio::join!(adopt, expire, sweep, find_strays);
+        let store_owed = async {
+            let mut arrears = Arrears::default();
+            loop {
+                sleep(DEBT_INTERVAL).await;
+                if is_among(1)
+                    && let Err(error) = self.store_owed_answers(&mut arrears).await
+                {
+                    tracing::warn!(%error, "cannot look for answers that are owed");
+                }
+            }
+        };
+        tokio::join!(adopt, expire, sweep, find_strays, store_owed);
     }
 
     async fn adopt_orphans(self: &Arc<Self>) -> Result<(), ApiError> {

@@ -306,6 +306,7 @@ impl Results {
     async fn adopt(&self, snapshot: QuerySnapshot) -> Result<(), ApiError> {
         let (record, query_store) = (&snapshot.record, &self.queries.query_store);
         let may_run = record.state.needs_coordinator()
+            || record.state.is_owed()
             || self.right.is_held() && query_store.recording_exists(record.recording()).await?;
         if !may_run {
             let reason = "the stored answer is lost, and its recording has been deleted";

@@ -33,7 +33,7 @@ pub(super) enum State {
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Answered {
     pub(super) summary: AnswerSummary,
-    /// It was promised, and has never been stored.
+    /// It was promised, has never been stored, and may yet be.
     pub(super) is_owed: bool,
     pub(super) ending: Ending,
 }
@@ -95,12 +95,15 @@ impl State {
             (State::Running, Event::End(Outcome::Failed(error), ending)) => {
                 State::Failed(error, ending)
             }
-            // Whatever stops a query that was promised, it is done. Its answer then counts as lost.
-            (State::Promised(summary), Event::End(_, ending)) => State::Done(owed(summary, ending)),
+            // Whatever stops a query that was promised, it is done, and its answer is stored later.
+            (State::Promised(summary), Event::End(outcome, ending)) => {
+                let is_owed = !outcome.has_lost_recording();
+                State::Done(Answered { is_owed, ..owed(summary, ending) })
+            }
             (State::Repairing(first), Event::End(outcome, _)) => {
                 let is_stored = matches!(&outcome, Outcome::Answered(again) if self.accepts(again));
-                let mut answered =
-                    Answered { is_owed: first.is_owed && !is_stored, ..first.clone() };
+                let is_owed = first.is_owed && !is_stored && !outcome.has_lost_recording();
+                let mut answered = Answered { is_owed, ..first.clone() };
                 if let (Outcome::Answered(again), true) = (outcome, is_stored) {
                     answered.summary.sha256 = again.sha256.or(answered.summary.sha256);
                 }
@@ -191,6 +194,7 @@ impl State {
     }
 
     /// Whether an attempt that has failed for good should leave the query to another all the same.
+    /// `earlier_failures` are those with the same code.
     pub(super) fn deserves_retry(&self, failure: ErrorCode, earlier_failures: u32) -> bool {
         match failure {
             // A repair that finds no room is given up, and its readers' rows are computed on demand.
@@ -201,6 +205,11 @@ impl State {
 }
 
 impl Outcome {
+    /// No later attempt can do better.
+    fn has_lost_recording(&self) -> bool {
+        self.error().is_some_and(|error| error.code == ErrorCode::UnknownRecording)
+    }
+
     pub(super) fn error(&self) -> Option<&ApiError> {
         match self {
             Outcome::Failed(error) => Some(error),

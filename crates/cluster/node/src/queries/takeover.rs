@@ -6,9 +6,10 @@ use contrail_api::{ApiError, ErrorCode};
 use tokio::time::sleep;
 
 use super::Queries;
-use super::coordinator::{Start, TRANSIENT_FAILURE_PAUSE};
+use super::coordinator::Start;
 use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT};
 use super::query_store::{Ownership, QuerySnapshot};
+use super::setbacks::PAUSE_MIN;
 use super::state::Outcome;
 use crate::stored::unavailable;
 
@@ -21,10 +22,10 @@ impl Queries {
         }
         let Some(record) = saved.taken_by(roster.me()) else { return Ok(()) };
         let has_failed_here =
-            saved.failures.transient_failures > 0 && saved.coordinator == roster.me().view.name;
+            saved.failures.prefers_another_node() && saved.coordinator == roster.me().view.name;
         if !self.find_workers(saved.recording(), saved.policy()).await? || has_failed_here {
             // Any other node that wants the query gets there first, and may do better.
-            sleep(TRANSIENT_FAILURE_PAUSE).await;
+            sleep(PAUSE_MIN).await;
         }
         self.parts.health.give_way().await;
         self.check_quarantine(id, &record).await?;

@@ -47,10 +47,11 @@ pub(super) enum Product {
 /// Why an attempt has made nothing.
 pub(super) enum Stop {
     Failed(ApiError),
-    /// The store or a large node is out of reach. A later attempt may do better.
+    /// A later attempt may do better, as when the store or a large node is out of reach. If the
+    /// cause lasts, this is the job's error.
     TransientFailure(ApiError),
-    /// Other answers hold the writers' memory. They will end, so this never fails the query.
-    NoMemory,
+    /// Other work is in the way, or etcd is silent. That will end, so this never fails the job.
+    Postponed,
     /// The node is leaving, the job has another coordinator, or the answer must be written afresh.
     LetGo,
 }
@@ -164,22 +165,20 @@ impl Stop {
     pub(super) fn into_error(self) -> ApiError {
         match self {
             Stop::Failed(error) | Stop::TransientFailure(error) => error,
-            Stop::NoMemory | Stop::LetGo => unavailable("the work was interrupted"),
+            Stop::Postponed | Stop::LetGo => unavailable("the work was interrupted"),
         }
     }
 }
 
 impl From<Failure> for Stop {
     fn from(failure: Failure) -> Stop {
+        let transient = |code| Stop::TransientFailure(ApiError::new(code, &failure));
         match failure {
+            Failure::Busy => Stop::Postponed,
             // Only a link fails for its graph, and its next attempt makes all of that anew.
-            Failure::Busy | Failure::Unavailable(_) | Failure::Graph(_) => {
-                Stop::TransientFailure(explain(failure))
-            }
-            // If the node stays away, the query does not fit.
-            Failure::NodeAway(_) => {
-                Stop::TransientFailure(ApiError::new(ErrorCode::OverBudget, failure))
-            }
+            Failure::Unavailable(_) | Failure::Graph(_) => transient(ErrorCode::StoreFailed),
+            Failure::Interrupted(_) => transient(ErrorCode::Crashed),
+            Failure::NodeAway(_) => transient(ErrorCode::OverBudget),
             Failure::Superseded => Stop::LetGo,
             _ => Stop::Failed(explain(failure)),
         }
@@ -201,7 +200,7 @@ impl From<contrail_answers::Error> for Stop {
             contrail_answers::Error::StoreFull => {
                 Stop::Failed(ApiError::new(ErrorCode::StoreFull, error))
             }
-            contrail_answers::Error::NoMemory => Stop::NoMemory,
+            contrail_answers::Error::NoMemory => Stop::Postponed,
             // The fault may be this node's alone, so another gets a turn.
             _ => Stop::TransientFailure(ApiError::new(ErrorCode::StoreFailed, error)),
         }
@@ -212,6 +211,7 @@ pub(crate) fn explain(failure: Failure) -> ApiError {
     let code = match failure {
         Failure::Busy
         | Failure::Graph(_)
+        | Failure::Interrupted(_)
         | Failure::NodeAway(_)
         | Failure::Superseded
         | Failure::Unavailable(_) => ErrorCode::Unavailable,

@@ -222,7 +222,9 @@ impl<'a> Follower<'a> {
             Halt::Failed(failure @ Failure::StoreFull(_)) => {
                 record.stop = Some(Stop::pause(failure, PAUSE))
             }
-            Halt::Failed(failure @ (Failure::Unavailable(_) | Failure::Busy)) => {
+            Halt::Failed(
+                failure @ (Failure::Unavailable(_) | Failure::Interrupted(_) | Failure::Busy),
+            ) => {
                 return Err(failure.into());
             }
             Halt::Failed(failure) => {

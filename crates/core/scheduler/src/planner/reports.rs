@@ -167,7 +167,7 @@ impl Planner {
         match *error {
             TaskError::Missing(file) => self.lose_file(file),
             TaskError::Unreachable(file) => self.blame_transfer([worker, file.node], context),
-            TaskError::Failed(Failure::Unavailable(_))
+            TaskError::Failed(Failure::Unavailable(_) | Failure::Interrupted(_))
                 if worker != context.id && self.workers.live().count() > 1 =>
             {
                 self.exclude(worker, None, context);

@@ -338,7 +338,9 @@ impl Cluster {
             Failure::Graph(_) => {
                 reads_graph && count(&["fault: block lost", "graphs published"]) > 1
             }
-            Failure::Unavailable(_) | Failure::Crashed(_) => failed_tasks >= EXCUSES,
+            Failure::Unavailable(_) | Failure::Interrupted(_) | Failure::Crashed(_) => {
+                failed_tasks >= EXCUSES
+            }
             Failure::OverBudget(_) => {
                 failed_tasks + count(&["fault: no room"]) >= EXCUSES || self.fits_nowhere(job.query)
             }

@@ -231,7 +231,7 @@ impl Cluster {
             State::Dying => return self.end_task(id, task, Err(TaskError::Preempted), None),
             State::Stalled => {
                 self.tally.add("fault: a task fails", 1);
-                let failure = Failure::Unavailable("an executor has stalled".into());
+                let failure = Failure::Interrupted("an executor has stalled".into());
                 return self.end_task(id, task, Err(failure.into()), None);
             }
             State::Outgrowing => {

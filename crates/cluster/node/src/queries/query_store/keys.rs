@@ -16,6 +16,7 @@
 //! | `answer-sizes/USER/ID` | while its answer has parts that are wanted | their bytes in the store |
 //! | `answer-sizes/USER/ID-trace` | until a query with a large trace expires | likewise |
 //! | `marks/ID` | while it needs a coordinator, once it has run for a while | its furthest advance |
+//! | `debts/ID` | from when a query is done with its answer owed, until that is stored or the query expires | the recordings that it pins |
 //! | `leftovers/ID` | from an end with no stored answer until its parts are deleted | nothing |
 //! | `strays/ID` | while the store has parts of a query that etcd has lost | nothing; the revision orders expiry |
 //! | `divisions/ID` | from when its ranges are first asked for, until it expires | the sinks that they divide |
@@ -39,6 +40,7 @@ pub(super) const ANSWERS: &str = "/contrail/answers/";
 pub(super) const LARGE: &str = "/contrail/large/";
 pub(super) const ANSWER_SIZES: &str = "/contrail/answer-sizes/";
 pub(super) const MARKS: &str = "/contrail/marks/";
+pub(super) const DEBTS: &str = "/contrail/debts/";
 pub(super) const LEFTOVERS: &str = "/contrail/leftovers/";
 pub(super) const STRAYS: &str = "/contrail/strays/";
 pub(super) const DIVISIONS: &str = "/contrail/divisions/";

@@ -4,6 +4,7 @@
 //! nothing. A coordinator's writes compare the revision at which it became the owner. A quick query costs
 //! one write, another two, a long one some more for its mark, and any a few more each time it changes hands.
 
+mod debts;
 mod expiry;
 mod keys;
 
@@ -20,6 +21,7 @@ use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::debts::Debt;
 use self::keys::{
     ANSWERS, DIVISIONS, LARGE, LEFTOVERS, MARKS, OWNERS, QUERIES, RUNNING, answer_sizes_prefix,
     ended_prefix, id_in, id_under, key, large_prefix, past_links_prefix, read_key, running_prefix,
@@ -350,7 +352,7 @@ impl QueryStore {
     }
 
     /// Makes `me` the owner, with `record` in place of the old one, if nothing has changed since
-    /// `snapshot` was read. A query that had ended starts again, if its recording is still there.
+    /// `snapshot` was read. A query that had ended starts again, if its recording is still there or kept for it.
     pub(super) async fn take_over(
         &self,
         snapshot: &QuerySnapshot,
@@ -360,7 +362,9 @@ impl QueryStore {
         let mut conditions = snapshot.unchanged();
         let mut changes = Vec::new();
         if !snapshot.record.state.needs_coordinator() {
-            conditions.push(contrail_catalog::exists(record.recording()));
+            if !record.state.is_owed() {
+                conditions.push(contrail_catalog::exists(record.recording()));
+            }
             changes = start(snapshot.id, record);
         }
         self.take(snapshot.id, record, (me, lease), conditions, changes).await
@@ -618,12 +622,21 @@ fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
         TxnOp::put(key(&running_prefix(&record.user), id), encode(&record.share), None),
         TxnOp::delete(key(ended_prefix(record), id), None),
     ];
-    if let Job::Query(question) = &record.job {
-        changes.push(contrail_catalog::pin(question.recording, id, &record.user));
-        changes
-            .extend(for_growing_lengths(record, |it| contrail_catalog::pin(it, id, &record.user)));
+    if let Job::Query(_) = record.job {
+        changes.extend(pin(id, record));
     }
     changes
+}
+
+/// A user's pin keeps that user from deleting the recording. An owed answer may wait for days between its attempts,
+/// and its pins then name no user: a deletion goes ahead, and the bytes stay.
+fn pin(id: QueryId, record: &Record) -> Vec<TxnOp> {
+    let user = if record.state.needs_coordinator() { &record.user } else { "" };
+    in_batches(&pinned_by(record), |recording| contrail_catalog::pin(recording, id, user))
+}
+
+fn pinned_by(record: &Record) -> Vec<RecordingId> {
+    std::iter::once(record.recording()).chain(growing_lengths(record)).collect()
 }
 
 /// A flow pins these too. It pins no other run that has ended: by default it may look into all, and a
@@ -632,8 +645,8 @@ fn growing_lengths(record: &Record) -> impl Iterator<Item = RecordingId> {
     record.across().into_iter().flat_map(|across| across.scope.growing_lengths())
 }
 
-fn for_growing_lengths(record: &Record, change: impl Fn(RecordingId) -> TxnOp) -> Vec<TxnOp> {
-    let changes = Vec::from_iter(growing_lengths(record).map(change));
+fn in_batches(recordings: &[RecordingId], change: impl Fn(RecordingId) -> TxnOp) -> Vec<TxnOp> {
+    let changes = Vec::from_iter(recordings.iter().copied().map(change));
     changes.chunks(PINS_PER_BATCH).map(|batch| TxnOp::txn(Txn::new().and_then(batch))).collect()
 }
 
@@ -655,9 +668,8 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
             let verdict = if did_not_fit { DID_NOT_FIT } else { "" };
             changes.push(TxnOp::put(key(&past_links_prefix(record), id), verdict, None));
         }
-        Job::Query(question) => {
-            changes.push(contrail_catalog::unpin(question.recording, id));
-            changes.extend(for_growing_lengths(record, |it| contrail_catalog::unpin(it, id)));
+        Job::Query(_) => {
+            changes.extend(debts::settle(id, record));
             if record.state.needs_no_parts() {
                 changes.push(TxnOp::put(key(LEFTOVERS, id), "", None));
                 changes.push(TxnOp::delete(key(&answer_sizes_prefix(&record.user), id), None));

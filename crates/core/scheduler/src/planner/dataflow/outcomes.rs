@@ -118,7 +118,7 @@ impl Dataflow {
                 return Err(failure.clone());
             }
             TaskError::Failed(failure) => failure.clone(),
-            TaskError::Missing(_) => Failure::Unavailable("a disk keeps losing files".into()),
+            TaskError::Missing(_) => Failure::Interrupted("a disk keeps losing files".into()),
         };
         let room = self.room_left();
         let (attempts, missing_files) = self.failures.entry(key).or_default();

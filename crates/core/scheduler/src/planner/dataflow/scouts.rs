@@ -91,7 +91,8 @@ impl Expedition {
     pub(super) fn note_failure(&mut self, error: &TaskError) {
         self.failures += match error {
             TaskError::Preempted | TaskError::Unreachable(_) => 0,
-            TaskError::Missing(_) | TaskError::Failed(Failure::Unavailable(_)) => 1,
+            TaskError::Missing(_)
+            | TaskError::Failed(Failure::Unavailable(_) | Failure::Interrupted(_)) => 1,
             TaskError::Failed(Failure::Crashed(_)) => SCOUT_FAILURES_MAX / 3,
             TaskError::OutOfMemory | TaskError::Failed(_) => SCOUT_FAILURES_MAX,
         };

@@ -1,0 +1,51 @@
+//! Queries that are done, and whose answers are still owed to the store. Each keeps the recordings that it needs.
+
+use contrail_api::ApiError;
+use contrail_engine::QueryId;
+use contrail_etcd::{Compare, CompareOp, Txn, TxnOp};
+use contrail_recording::RecordingId;
+
+use super::keys::{DEBTS, QUERIES, id_in, key};
+use super::{QuerySnapshot, QueryStore, in_batches, pin, pinned_by};
+use crate::queries::record::Record;
+use crate::stored::{decode, encode, unavailable};
+
+pub(in crate::queries) struct Debt {
+    pub(in crate::queries) id: QueryId,
+    pinned: Vec<RecordingId>,
+}
+
+impl QueryStore {
+    pub(in crate::queries) async fn debts(&self) -> Result<Vec<Debt>, ApiError> {
+        let entries = self.etcd.list(DEBTS).await.map_err(unavailable)?;
+        entries.iter().map(|entry| Ok(Debt { id: id_in(entry)?, pinned: decode(entry)? })).collect()
+    }
+
+    /// Lets the recordings go, if the query is still as `seen`, or still unknown.
+    pub(in crate::queries) async fn forget_debt(
+        &self,
+        Debt { id, pinned }: &Debt,
+        seen: Option<&QuerySnapshot>,
+    ) -> Result<(), ApiError> {
+        let revision = seen.map_or(0, |snapshot| snapshot.record_revision);
+        let is_unchanged = Compare::mod_revision(key(QUERIES, id), CompareOp::Equal, revision);
+        self.txn(Txn::new().when([is_unchanged]).and_then(release(*id, pinned))).await.map(drop)
+    }
+}
+
+/// For the transaction that ends a query. It keeps its recordings if its answer is owed, and else lets them go.
+pub(super) fn settle(id: QueryId, record: &Record) -> Vec<TxnOp> {
+    let pinned = pinned_by(record);
+    if !record.state.is_owed() {
+        return release(id, &pinned);
+    }
+    let mut changes = pin(id, record);
+    changes.push(TxnOp::put(key(DEBTS, id), encode(&pinned), None));
+    changes
+}
+
+fn release(id: QueryId, pinned: &[RecordingId]) -> Vec<TxnOp> {
+    let mut changes = in_batches(pinned, |it| contrail_catalog::unpin(it, id));
+    changes.push(TxnOp::delete(key(DEBTS, id), None));
+    changes
+}
