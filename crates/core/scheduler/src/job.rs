@@ -99,6 +99,9 @@ pub enum Method {
     Trail,
     /// Reads the linked graph whose manifest is the object `manifest`.
     Read { manifest: String, manifest_bytes: u32, parts: Vec<contrail_graph::read::Part> },
+    /// Holds the place of a read of about so many parts, whose graph is still to come. It is judged and charged as
+    /// that read, but runs nothing and never ends.
+    AwaitGraph { parts: usize },
     /// Makes the linked graph, or gives up if its pruned epochs would pass `bytes_max`.
     Link { bytes_max: u64, shards: usize },
     /// Adds to the graph of a stream, with one task for each request as in an inspection. Each task starts with
@@ -279,13 +282,23 @@ impl Job {
     }
 
     pub fn is_wide_read(&self) -> bool {
-        matches!(self.method, Method::Read { .. }) && !self.is_one_task()
+        self.reads_graph() && !self.is_one_task()
+    }
+
+    /// Now, or once the graph has come.
+    pub fn reads_graph(&self) -> bool {
+        matches!(self.method, Method::Read { .. }) || self.awaits_graph()
+    }
+
+    pub(crate) fn awaits_graph(&self) -> bool {
+        matches!(self.method, Method::AwaitGraph { .. })
     }
 
     /// How many tasks it has, if it needs no summaries.
     pub(crate) fn independent_tasks(&self) -> Option<usize> {
         match &self.method {
             Method::Read { parts, .. } => Some(parts.len()),
+            &Method::AwaitGraph { parts } => Some(parts),
             Method::Inspect { requests } | Method::Follow { requests, .. } => Some(requests.len()),
             _ => None,
         }
@@ -349,7 +362,10 @@ impl Job {
                 NameEntries,
                 WriteSegment,
             ],
-            Method::Read { .. } | Method::Inspect { .. } | Method::Follow { .. } => &[],
+            Method::Read { .. }
+            | Method::AwaitGraph { .. }
+            | Method::Inspect { .. }
+            | Method::Follow { .. } => &[],
         }
     }
 

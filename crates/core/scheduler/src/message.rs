@@ -360,17 +360,14 @@ impl Message {
 
 impl Scope {
     pub(crate) fn of(id: JobId, job: &Job) -> Scope {
-        match job.method {
-            Method::Read { .. } | Method::Inspect { .. } | Method::Follow { .. } => Scope::Job(id),
-            _ => Scope::Series(job.series),
-        }
+        if job.independent_tasks().is_some() { Scope::Job(id) } else { Scope::Series(job.series) }
     }
 }
 
 impl Standing {
     /// Whether a short trial could end the job.
     pub(crate) fn may_be_tried(&self, job: &Job) -> bool {
-        !self.is_cold && job.best_class != Class::Background
+        !self.is_cold && job.best_class != Class::Background && !job.awaits_graph()
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct Prepared {
     pub(crate) unlinked: Option<RecordingId>,
     /// The stream whose graph it reads. If it has no linked job, it waits for that and is then planned again.
     pub(crate) followed: Option<Followed>,
+    /// Into about how many parts a read of that graph will be cut.
+    expected_parts: usize,
 }
 
 /// What logging and sealing an instruction of the routing server costs (`docs/internals/benchmarks.md`).
@@ -51,6 +53,14 @@ impl Prepared {
     /// The stream that it waits for.
     pub(crate) fn awaited(&self) -> Option<&Followed> {
         self.followed.as_ref().filter(|_| self.linked.is_none())
+    }
+
+    /// What stands for it in the scheduler while it waits.
+    pub(crate) fn waiting_job(&self) -> Job {
+        let mut job = self.own_passes.clone();
+        job.method = Method::AwaitGraph { parts: self.expected_parts };
+        job.layout.checkpoints.clear();
+        job
     }
 
     pub(crate) fn is_lookup(&self) -> bool {
@@ -155,7 +165,9 @@ impl Prepared {
             let from = driver.config.scout_from_instructions;
             own_passes.scouting = seeds::scouting(&recording, &own_passes, ends, from).await?;
         }
-        Ok(Some(Prepared { own_passes, linked, unlinked, followed }))
+        let fewer_events = ends[0].events.min(ends[1].events);
+        let expected_parts = (fewer_events / NARROW_EVENTS_MAX).min(cores.into()).max(1) as usize;
+        Ok(Some(Prepared { own_passes, linked, unlinked, followed, expected_parts }))
     }
 }
 

@@ -12,7 +12,7 @@ use contrail_query::{
 };
 use contrail_recording::RecordingId;
 use contrail_scheduler::{
-    Admission, Answer, Blob, Choice, Class, EpochView, Failure, Job, JobId, Method, Part, Progress,
+    Admission, Answer, Blob, Choice, Class, EpochView, Failure, Job, JobId, Part, Progress,
     QueryId, Stored, TICK, TaskError, TraceEntry, UserId,
 };
 use futures::TryStreamExt;
@@ -31,6 +31,8 @@ pub struct Run {
     query: QueryId,
     attempt: u32,
     user: UserId,
+    /// Whether it may still be refused.
+    admission: Admission,
     /// `None` once it is released, or if the answer was known to be empty without any work.
     job: Option<JobId>,
     is_complete: bool,
@@ -181,19 +183,18 @@ impl Run {
         admission: Admission,
     ) -> Run {
         let mut run = Run::idle(engine, query);
-        run.attempt = attempt;
+        (run.attempt, run.admission) = (attempt, admission);
         if let Some(prepared) = prepared {
             match prepared.awaited() {
                 Some(followed) => {
                     let query = &prepared.own_passes;
                     let length = RecordingId(query.layout.recording);
                     run.awaiting = Some(followed.await_tip(&run.driver, length, query.span().end));
-                    lock(&run.monitor.watched).reads_graph = true;
+                    run.submit(prepared.waiting_job());
                 }
-                None => run.submit(
-                    prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone(),
-                    admission,
-                ),
+                None => {
+                    run.submit(prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone())
+                }
             }
             run.prepared = Some(prepared);
         }
@@ -202,7 +203,8 @@ impl Run {
 
     pub(crate) fn of_job(engine: &Engine, query: QueryId, job: Job, admission: Admission) -> Run {
         let mut run = Run::idle(engine, query);
-        run.submit(job, admission);
+        run.admission = admission;
+        run.submit(job);
         run
     }
 
@@ -235,11 +237,24 @@ impl Run {
         while let Some(job) = self.job {
             match self.driver.with_peer(|peer| peer.admission(job)) {
                 Ok(Some(_)) => break,
-                Ok(None) => self.wake.notified().await,
+                Ok(None) => self.await_verdict().await?,
                 Err(failure) => self.fall_back(failure).await?,
             }
         }
+        self.admission = Admission::Granted;
         Ok(self)
+    }
+
+    /// If the awaited graph comes before the verdict, the read itself is judged, and may have its trial.
+    async fn await_verdict(&mut self) -> Result<(), Failure> {
+        let Some(awaiting) = &mut self.awaiting else {
+            self.wake.notified().await;
+            return Ok(());
+        };
+        tokio::select! {
+            () = self.wake.notified() => Ok(()),
+            _ = awaiting => self.await_follower().await,
+        }
     }
 
     pub(crate) fn idle(engine: &Engine, query: QueryId) -> Run {
@@ -251,6 +266,7 @@ impl Run {
             query,
             attempt: 0,
             user,
+            admission: Admission::Ask,
             job,
             is_complete,
             prepared,
@@ -266,12 +282,12 @@ impl Run {
         }
     }
 
-    fn submit(&mut self, mut job: Job, admission: Admission) {
+    fn submit(&mut self, mut job: Job) {
         self.release();
         (job.attempt, job.user) = (self.attempt, self.user);
-        let reads_graph = matches!(job.method, Method::Read { .. });
+        let reads_graph = job.reads_graph();
         self.job = Some(self.driver.with_peer(|peer| {
-            let id = peer.submit(self.query, Arc::new(job), admission, self.bytes_taken);
+            let id = peer.submit(self.query, Arc::new(job), self.admission, self.bytes_taken);
             lock(&self.driver.wakers).insert(id, self.wake.clone());
             id
         }));
@@ -279,7 +295,7 @@ impl Run {
         (watched.job, watched.reads_graph) = (self.job, reads_graph);
     }
 
-    /// A query that is a little ahead of its run's follower has no job until the graph has come. It is safe to cancel.
+    /// A query that is a little ahead of its run's follower only holds its place until the graph has come. It is safe to cancel.
     async fn await_follower(&mut self) -> Result<(), Failure> {
         let Some(awaiting) = &mut self.awaiting else { return Ok(()) };
         if !awaiting.is_finished() {
@@ -294,7 +310,7 @@ impl Run {
     async fn replan_on_stream(&mut self) -> Result<(), Failure> {
         let Some(prepared) = &mut self.prepared else { return Ok(()) };
         let (own_passes, driver) = (&prepared.own_passes, &self.driver);
-        let asker = Asker { user: self.user, admission: Admission::Granted };
+        let asker = Asker { user: self.user, admission: self.admission };
         let subject = (RecordingId(own_passes.layout.recording), asker);
         let again =
             Prepared::query(driver, subject, own_passes.query.clone(), Source::GraphIfLinked);
@@ -308,7 +324,7 @@ impl Run {
         }
         prepared.followed.take_if(|_| prepared.linked.is_none());
         let job = prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone();
-        self.submit(job, Admission::Granted);
+        self.submit(job);
         Ok(())
     }
 
@@ -322,7 +338,7 @@ impl Run {
             () = self.driver.prefers_summaries(prepared.own_passes.series) => {
                 prepared.linked = None;
                 let job = prepared.own_passes.clone();
-                self.submit(job, Admission::Granted);
+                self.submit(job);
             }
         }
     }
@@ -340,7 +356,7 @@ impl Run {
             && prepared.linked.take_if(is_unreadable).is_some()
         {
             let job = prepared.own_passes.clone();
-            self.submit(job, Admission::Granted);
+            self.submit(job);
             return Ok(());
         }
         let prepared = self.prepared.as_mut().filter(|_| matches!(failure, Failure::Graph(_)));
@@ -358,14 +374,14 @@ impl Run {
             followed.discard(&self.driver);
             (prepared.linked, prepared.followed) = (None, None);
             let job = prepared.own_passes.clone();
-            self.submit(job, Admission::Granted);
+            self.submit(job);
             return Ok(());
         }
         let (driver, id) = (self.driver.clone(), RecordingId(prepared.own_passes.layout.recording));
         let query = prepared.own_passes.query.clone();
         let policy = query.policy;
         driver.graphs.close(damaged.0, policy).await;
-        let asker = Asker { user: self.user, admission: Admission::Granted };
+        let asker = Asker { user: self.user, admission: self.admission };
         let again = Prepared::query(&driver, (id, asker), query, Source::GraphIfLinked).await?;
         let is_new = |again: &Prepared| again.graph().is_some_and(|graph| graph != damaged);
         (prepared.linked, prepared.followed) =
@@ -377,7 +393,7 @@ impl Run {
             self.driver.runtime.spawn(discard);
         }
         let job = prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone();
-        self.submit(job, Admission::Granted);
+        self.submit(job);
         Ok(())
     }
 

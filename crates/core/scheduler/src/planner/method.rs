@@ -166,7 +166,7 @@ impl Planner {
         let miss_seconds = self.usual_seconds(leg.max(interval)) / PLAIN_SPEEDUP;
         Evidence {
             earlier: *choice,
-            is_linked: matches!(job.method, Method::Read { .. }),
+            is_linked: job.reads_graph(),
             scouts: dataflow.scouts(*scout_cpu, context.now).unwrap_or(unsent),
             summaries_cpu: Duration::try_from_secs_f64(summaries_seconds).unwrap_or(Duration::MAX),
             are_summaries_awaited: self.jobs.iter().any(awaits_most),

@@ -232,10 +232,14 @@ impl OrderedJob {
     }
 
     fn width(&self, context: &Context) -> f32 {
-        match self.job.is_one_task() {
-            true => f32::from(!self.is_standby(context)) / context.limits.cores as f32,
-            false => self.standing.width,
+        if !self.job.is_one_task() {
+            return self.standing.width;
         }
+        // Most narrow reads end within their trials. One that waits for its graph can have none.
+        let is_slight = self.job.awaits_graph() && self.job.best_class == Class::Lookup;
+        let jobs_per_core = if is_slight { JOINERS_PER_PLACE } else { 1 };
+        f32::from(!self.is_standby(context))
+            / (context.limits.cores as usize * jobs_per_core) as f32
     }
 
     /// A job of one task runs on its client's node. Other workers only stand by.
@@ -265,7 +269,7 @@ impl QueueId {
     pub(super) fn of(job: &Job, class: Class) -> QueueId {
         match job.method {
             Method::Read { .. } if job.replayed_by_read().is_some() => QueueId::Inspections,
-            Method::Read { .. } => QueueId::GraphReads(job.best_class),
+            Method::Read { .. } | Method::AwaitGraph { .. } => QueueId::GraphReads(job.best_class),
             Method::Inspect { .. } => QueueId::Inspections,
             Method::Follow { .. } => QueueId::Followers,
             _ if job.is_unasked => QueueId::UnaskedLinks,

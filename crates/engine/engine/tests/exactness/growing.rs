@@ -11,8 +11,8 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_engine::{
-    BlobId, Config, Engine, Goal, Library, NodeId, Stream, StreamId, StreamView, Streams, Tip,
-    Transport,
+    BlobId, Config, Engine, Failure, Goal, Library, NodeId, QueryId, Source, Stream, StreamId,
+    StreamView, Streams, Tip, Transport,
 };
 use contrail_machine::InstructionCount;
 use contrail_oracle::Plan;
@@ -278,6 +278,39 @@ async fn a_query_that_is_ahead_of_the_follower_waits_for_its_graph() {
     let everything = Query::default();
     assert!(tokio::join!(check(&engine, run.last(), &everything), follow).0);
     assert_eq!(engine.statistics().instructions_logged, 0);
+}
+
+/// Those that are admitted, of sixty users who ask at once about a length that the follower has yet to reach.
+async fn burst(engine: &Engine, length: &Recording, query: &Query) -> Vec<contrail_engine::Run> {
+    let ask = async |user: u8| {
+        let (engine, id) = (engine.for_user(&user.to_string()), QueryId(rand::random()));
+        let verdict = engine.admit(id, length.id(), query.clone(), Source::GraphIfLinked).await;
+        verdict.inspect_err(|refusal| assert_eq!(*refusal, Failure::Busy)).ok()
+    };
+    join_all((0..60).map(ask)).await.into_iter().flatten().collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_that_wait_for_the_follower_are_judged_and_charged_as_the_reads_they_become() {
+    let is_busy = |run: &Arc<Run>| run.last().facts().inputs.min(run.last().facts().outputs) > 64;
+    let run = (0..).map(Run::record).find(is_busy).unwrap();
+    let engine = run.start(config(2, Some(2000)));
+    run.link_as_stream(&engine, goal(&run.lengths[0])).await;
+
+    let wide = burst(&engine, run.last(), &Query::default()).await;
+    assert!((1..=8).contains(&wide.len()), "{} wide queries were admitted", wide.len());
+    let last = run.last().facts().outputs - 1;
+    let about_last = format!(r#"{{"sinks": [{{"events": [{last}, {last}]}}]}}"#);
+    let narrow =
+        burst(&engine, run.last(), &Query::from_json(about_last.as_bytes()).unwrap()).await;
+    assert_eq!(narrow.len(), 60);
+
+    run.link_as_stream(&engine, goal(run.last())).await;
+    for mut admitted in wide.into_iter().chain(narrow) {
+        assert!(admitted.share() > 0.0);
+        while admitted.next().await.unwrap().is_some() {}
+        assert!(admitted.monitor().reads_graph());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

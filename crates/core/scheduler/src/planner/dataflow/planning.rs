@@ -379,6 +379,7 @@ impl Dataflow {
                 let (part, positions) = self.ranges.get(index)?;
                 Work::Read { part, positions }
             }
+            (Method::AwaitGraph { .. }, _) => return None,
             (Method::Inspect { .. }, _) => Work::Inspect { request: index },
             (&Method::Follow { duty, .. }, _) => Work::Follow { duty, request: index },
             (Method::Link { .. }, _) => self.finishing_work(index, outputs)?,
