@@ -23,7 +23,7 @@ use std::{path::PathBuf, sync::Arc};
 use contrail_machine::{Address, End, Event, InstructionCount, Machine, Memory, Observer, Program};
 use rand::{SeedableRng, rngs::StdRng};
 
-pub use echo::{echo_elf, padded_echo_elf};
+pub use echo::{echo_elf, padded_echo_elf, plodding_echo_elf};
 pub use funnel::{FUNNEL_HALF, funnel_elf};
 pub use glutton::glutton_elf;
 pub use open_bug::open_bug;

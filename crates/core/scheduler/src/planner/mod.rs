@@ -77,6 +77,8 @@ pub(crate) struct Planner {
     failed_replays: Vec<(Span, Attempt)>,
     /// The spans that have been taken from a worker whole, until they are sealed.
     restarted: Vec<Span>,
+    /// The spans whose summary alone has passed a worker's room.
+    oversized: Vec<Span>,
     moves: Vec<(Span, Move)>,
 }
 
@@ -182,6 +184,7 @@ impl Planner {
             replay_appetite: Appetite::default(),
             failed_replays: Vec::new(),
             restarted: Vec::new(),
+            oversized: Vec::new(),
             moves: Vec::new(),
         };
         planner.workers.is_alone = job.is_one_task();

@@ -160,16 +160,26 @@ impl Planner {
         }
         let place = |span: Span| ranks.get(&span.start).map_or(UNWANTED, |rank| rank.place);
         // One that is needed next stays, unless it alone passes the room and could be made again in parts.
+        // Each such eviction at one place is of half the length, so a single large event ends them.
         let may_go = |&(span, file): &(Span, Stored)| {
-            place(span) > 0
-                || (file.bytes > room && span.len() > 2 * self.shortest_epoch(span, context))
+            let lengths = 2 * self.shortest_epoch(span, context) + 1..=self.longest_to_fit(span);
+            place(span) > 0 || (file.bytes > room && lengths.contains(&span.len()))
         };
         let mut victims: Vec<_> = view.inventory.values().copied().filter(may_go).collect();
         victims.sort_by_key(|victim| place(victim.0));
         while let Some((span, file)) = victims.pop().filter(|_| held > room) {
             held = held.saturating_sub(file.bytes);
+            if place(span) == 0 {
+                self.oversized.push(span);
+            }
             self.evict(span, file);
         }
+    }
+
+    /// No longer epoch at `span` can be expected to fit the room.
+    fn longest_to_fit(&self, span: Span) -> u64 {
+        let earlier = self.oversized.iter().filter(|earlier| earlier.overlaps(span));
+        earlier.map(|earlier| earlier.len() / 2).min().unwrap_or(u64::MAX)
     }
 
     pub(super) fn evict(&mut self, span: Span, file: Stored) {

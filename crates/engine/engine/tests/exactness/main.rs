@@ -3,6 +3,7 @@
 mod blocks;
 mod growing;
 mod questions;
+mod room;
 mod scouts;
 
 use std::sync::Arc;
