@@ -13,8 +13,8 @@ use contrail_machine::{InstructionCount, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Blob, BlobId, Choice, Class, Failure, Job, JobId, Member, Method, NodeId, NodeSize,
-    Output, Part, Position, Series, Stored, Task, TaskError, TaskId, TraceEntry, planner::Subject,
+    Admission, Blob, BlobId, Choice, Class, Failure, Job, JobId, Member, NodeId, NodeSize, Output,
+    Part, Position, Series, Stored, Task, TaskError, TaskId, TraceEntry, planner::Subject,
     sweep::Bookmark,
 };
 

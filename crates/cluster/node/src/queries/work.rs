@@ -222,3 +222,22 @@ pub(crate) fn explain(failure: Failure) -> ApiError {
     };
     ApiError::new(code, failure)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_that_may_pass_keeps_its_cause() {
+        let code_if_it_lasts = |failure: Failure| match failure.into() {
+            Stop::TransientFailure(error) => Some(error.code),
+            _ => None,
+        };
+        let causes = [Failure::Unavailable, Failure::Interrupted, Failure::NodeAway];
+        assert_eq!(
+            causes.map(|cause| code_if_it_lasts(cause(String::new()))),
+            [ErrorCode::StoreFailed, ErrorCode::Crashed, ErrorCode::OverBudget].map(Some)
+        );
+        assert!(matches!(Failure::Busy.into(), Stop::Postponed));
+    }
+}

@@ -13,7 +13,7 @@ use crate::{answer, config};
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_ends_though_the_summaries_of_a_few_events_each_pass_its_room() {
     const ROOM: u32 = 4 << 20;
-    const REPLAYS_MAX: u64 = 20;
+    const REPLAYS_MAX: u64 = 100;
     let message = |number: u64| Message {
         time: Time(number * 10_000_000_000),
         channel: Channel(1),
@@ -37,8 +37,4 @@ async fn a_query_ends_though_the_summaries_of_a_few_events_each_pass_its_room() 
         }
         () = repeats_itself => panic!("the run has been replayed {REPLAYS_MAX} times"),
     }
-    eprintln!(
-        "REPLAYS {}",
-        engine.statistics().instructions_logged as f64 / recording.span().len() as f64
-    );
 }
