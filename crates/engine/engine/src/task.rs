@@ -147,7 +147,7 @@ async fn start_executor(driver: &Driver, grant: &Grant) -> Result<Executor, Fail
     driver.config.launcher.spawn(patience).await.map_err(|error| match error.kind() {
         io::ErrorKind::TimedOut => {
             lock(&driver.stalls).add(Stall::of(grant));
-            Failure::Unavailable(STALLED.into())
+            Failure::Interrupted(STALLED.into())
         }
         _ => Failure::OverBudget(format!("no executor starts: {error}")),
     })
@@ -216,7 +216,7 @@ impl Session {
             return (outcome, Some(self.executor));
         }
         self.executor.kill();
-        let stalled = || (Err(Failure::Unavailable(STALLED.into()).into()), None);
+        let stalled = || (Err(Failure::Interrupted(STALLED.into()).into()), None);
         if self.stall_watch.is_stalled() {
             lock(&self.driver.stalls).add(Stall::of(&self.grant));
             // Whatever froze this executor has most likely frozen those too.
@@ -230,7 +230,7 @@ impl Session {
             Exit::Crashed(reason) => Failure::Crashed(reason).into(),
             // If it was by the scheduler, the outcome is ignored.
             Exit::Killed => {
-                return (Err(Failure::Unavailable("an executor was killed".into()).into()), None);
+                return (Err(Failure::Interrupted("an executor was killed".into()).into()), None);
             }
         };
         lock(&self.driver.statistics).executors_lost += 1;
