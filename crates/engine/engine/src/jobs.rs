@@ -122,10 +122,7 @@ impl Prepared {
         let mut layout = layout(&recording, &driver.config);
         if !has_outputs {
             observed.check_size().map_err(|error| Failure::Recording(error.to_string()))?;
-            let encoded = postcard::to_stdvec(&observed).expect("it has only plain fields");
-            let hash = blake3::hash(&encoded);
-            series.sinks =
-                u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer")) | 1;
+            series.sinks = name_of_sinks(&observed);
             series.shared_until = observed.lead_in();
             // No summary may pass over the moment of a state.
             end_at(&mut layout, ends[1].span.end);
@@ -165,10 +162,19 @@ impl Prepared {
             let from = driver.config.scout_from_instructions;
             own_passes.scouting = seeds::scouting(&recording, &own_passes, ends, from).await?;
         }
-        let fewer_events = ends[0].events.min(ends[1].events);
-        let expected_parts = (fewer_events / NARROW_EVENTS_MAX).min(cores.into()).max(1) as usize;
+        let expected_parts = expected_parts(ends, cores);
         Ok(Some(Prepared { own_passes, linked, unlinked, followed, expected_parts }))
     }
+}
+
+/// Never zero, which stands for the outputs.
+fn name_of_sinks(observed: &Observed) -> u128 {
+    let hash = blake3::hash(&postcard::to_stdvec(observed).expect("it has only plain fields"));
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer")) | 1
+}
+
+fn expected_parts([sources, sinks]: [Extent; 2], cores: u32) -> usize {
+    (sources.events.min(sinks.events) / NARROW_EVENTS_MAX).min(cores.into()).max(1) as usize
 }
 
 async fn unless_store_is_down(
