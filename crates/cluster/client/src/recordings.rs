@@ -64,7 +64,14 @@ pub struct Destination {
     client: Client,
     upload: String,
     saved: Arc<Mutex<Option<SavedRecording>>>,
-    retention: Arc<Mutex<Option<RetentionAdvice>>>,
+    pulse: Arc<Mutex<Pulse>>,
+}
+
+/// What an upload's heartbeats have found.
+#[derive(Debug, Default)]
+struct Pulse {
+    retention: Option<RetentionAdvice>,
+    has_failed: bool,
 }
 
 impl Client {
@@ -126,11 +133,10 @@ impl Client {
 
     /// Like [`Client::streamed_upload`], for an upload that has begun.
     pub fn resume_upload(&self, upload: String) -> Destination {
-        let retention = Arc::<Mutex<_>>::default();
-        let heartbeat =
-            tokio::spawn(self.clone().send_heartbeats(upload.clone(), retention.clone()));
+        let pulse = Arc::<Mutex<_>>::default();
+        let heartbeat = tokio::spawn(self.clone().send_heartbeats(upload.clone(), pulse.clone()));
         Destination {
-            retention,
+            pulse,
             ..Destination::new(self, upload, Some(AbortOnDropHandle::new(heartbeat)))
         }
     }
@@ -146,10 +152,12 @@ impl Client {
     }
 
     /// Goes on after any failure: even an upload that is unknown comes back with a rebuild.
-    async fn send_heartbeats(self, upload: String, retention: Arc<Mutex<Option<RetentionAdvice>>>) {
+    async fn send_heartbeats(self, upload: String, pulse: Arc<Mutex<Pulse>>) {
         loop {
-            let pause = self.heartbeat(&upload).await.map_or(HEARTBEAT_RETRY_PAUSE, |reply| {
-                *retention.lock().expect("no holder panics") = reply.retention;
+            let reply = self.heartbeat(&upload).await;
+            pulse.lock().expect("no holder panics").has_failed = reply.is_err();
+            let pause = reply.map_or(HEARTBEAT_RETRY_PAUSE, |reply| {
+                pulse.lock().expect("no holder panics").retention = reply.retention;
                 Duration::from_millis(reply.period_milliseconds)
             });
             tokio::time::sleep(pause).await;
@@ -303,7 +311,7 @@ impl Destination {
             client: client.clone(),
             upload,
             saved,
-            retention: Arc::default(),
+            pulse: Arc::default(),
         }
     }
 
@@ -314,7 +322,26 @@ impl Destination {
 
     /// From the answer to the latest heartbeat.
     pub fn retention(&self) -> Option<RetentionAdvice> {
-        *self.retention.lock().expect("no holder panics")
+        self.pulse.lock().expect("no holder panics").retention
+    }
+
+    /// Whether the latest heartbeat was refused, or reached nobody.
+    pub fn has_missed_heartbeat(&self) -> bool {
+        self.pulse.lock().expect("no holder panics").has_failed
+    }
+
+    /// Reads a chunk of a length back. False if the store has lost or damaged it.
+    pub async fn has_sound_chunk(
+        &self,
+        length: RecordingId,
+        hash: ChunkHash,
+    ) -> Result<bool, Error> {
+        let is_damage = |code| matches!(code, ErrorCode::UnknownChunk | ErrorCode::BadRecording);
+        let route = format!("/v1/recordings/{length}/{}", hash.name());
+        match self.client.exchange(|node| node.bulk(Method::GET, &route), Response::bytes).await {
+            Err(error) if error.code().is_some_and(is_damage) => Ok(false),
+            bytes => Ok(ChunkHash::of(&bytes?) == hash),
+        }
     }
 
     /// The cluster's latest acknowledgement.

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use contrail_recording::{Chunk, ChunkHash, ChunkSet, Ending, Manifest};
+use contrail_recording::{Chunk, ChunkHash, ChunkSet, Ending, Manifest, Stamp};
 
 /// A pipe may get this far ahead of an upload that is making progress.
 const LEAD_BYTES_MAX: u64 = 1 << 30;
@@ -22,7 +22,7 @@ pub(crate) struct Save {
     /// As in [`contrail_recording::Part`].
     pub(crate) number: u64,
     pub(crate) manifest: Manifest,
-    chunks: ChunkSet,
+    pub(crate) chunks: ChunkSet,
 }
 
 #[derive(Debug, Default)]
@@ -39,6 +39,8 @@ pub(crate) struct Ledger {
     /// The number of the last save that was sent as a fresh length.
     shown: Option<u64>,
     pub(crate) stage: Stage,
+    /// Whether a live guest has been loaded.
+    pub(crate) is_serving: bool,
     /// When the upload last got any further, or `None` if it is failing.
     progressed_at: Option<Instant>,
     /// How much of the spool an outage has left. A pipe does not wait for that part.
@@ -63,8 +65,9 @@ struct Held {
     save: u64,
     bytes: u64,
     is_sent: bool,
-    /// Whether a length that stays in the folder has named the chunk.
-    is_kept: bool,
+    /// Whether it is a copy of a chunk that was still being filled, so that every later save has all
+    /// of its bytes. Not once a length that stays in the folder has named it.
+    is_replaceable: bool,
 }
 
 impl Save {
@@ -78,14 +81,20 @@ impl Save {
 }
 
 impl Ledger {
-    pub(crate) fn add_chunk(&mut self, hash: ChunkHash, bytes: u64, save: u64) {
-        let new = Held { save, bytes, is_sent: false, is_kept: false };
-        let held = self.chunks.entry(hash).or_insert(new);
+    pub(crate) fn add_chunk(&mut self, chunk: Chunk, stamp: Option<Stamp>, save: u64) {
+        let is_replaceable = matches!(stamp, Some(Stamp::Copy(_)));
+        let new = Held { save, bytes: chunk.size, is_sent: false, is_replaceable };
+        let held = self.chunks.entry(chunk.hash).or_insert(new);
         held.save = held.save.max(save);
     }
 
     pub(crate) fn holds(&self, hash: ChunkHash) -> bool {
         self.chunks.contains_key(&hash)
+    }
+
+    /// Whether there is a run for the cluster to know of. A pipe's is none until it has been saved.
+    pub(crate) fn has_run(&self) -> bool {
+        self.is_serving || self.newest.is_some()
     }
 
     pub(crate) fn add_length(&mut self, save: Save) {
@@ -95,8 +104,8 @@ impl Ledger {
 
     /// For a folder that has no sender. The length's tail stays too, since it may have a reader.
     pub(crate) fn keep_length(&mut self, save: Save) {
-        for (&hash, held) in self.chunks.iter_mut().filter(|(_, held)| !held.is_kept) {
-            held.is_kept = save.names(hash);
+        for (&hash, held) in self.chunks.iter_mut().filter(|(_, held)| held.is_replaceable) {
+            held.is_replaceable = !save.names(hash);
         }
         self.newest = Some(Arc::new(save));
     }
@@ -149,6 +158,16 @@ impl Ledger {
         unsent.filter(|chunk| save.names(chunk.hash)).collect()
     }
 
+    /// The chunks of `save` that are here.
+    pub(crate) fn held(&self, save: &Save) -> Vec<Chunk> {
+        let held = self.chunks.iter().map(|(&hash, held)| Chunk { hash, size: held.bytes });
+        held.filter(|chunk| save.names(chunk.hash)).collect()
+    }
+
+    pub(crate) fn note_lost_by_cluster(&mut self, hash: ChunkHash) {
+        self.chunks.entry(hash).and_modify(|held| held.is_sent = false);
+    }
+
     pub(crate) fn note_sent(&mut self, hash: ChunkHash) {
         self.chunks.entry(hash).and_modify(|held| held.is_sent = true);
         (self.progressed_at, self.bytes_max) = (Some(Instant::now()), None);
@@ -176,8 +195,8 @@ impl Ledger {
         self.chunks.values_mut().for_each(|held| held.is_sent = false);
     }
 
-    /// The cluster has kept `save`. Returns the chunks to remove. The program stays, so that what
-    /// follows can be read in the spool.
+    /// The cluster has kept `save`, and has vouched for each of its chunks that is here. Returns the
+    /// chunks to remove. The program stays, so that what follows can be read in the spool.
     pub(crate) fn deliver(&mut self, save: &Save) -> Vec<ChunkHash> {
         (self.delivered, self.sending) = (Some(save.number), None);
         self.due.take_if(|due| due.number == save.number);
@@ -190,12 +209,13 @@ impl Ledger {
         self.chunks.extract_if(is_delivered).map(|(hash, _)| hash).collect()
     }
 
-    /// Returns the chunks to remove because later saves have longer ones in their places.
+    /// Returns the copies to remove because a later save has longer chunks in their places. That no save
+    /// names a chunk proves nothing by itself: one that ends at a checkpoint leaves that checkpoint out.
     pub(crate) fn take_replaced(&mut self) -> Vec<ChunkHash> {
         let Some(newest) = &self.newest else { return Vec::new() };
         let needed = [&self.newest, &self.due, &self.sending];
         let is_replaced = |&hash: &ChunkHash, held: &mut Held| {
-            !held.is_kept
+            held.is_replaceable
                 && held.save <= newest.number
                 && !needed.into_iter().flatten().any(|save| save.names(hash))
         };
@@ -223,12 +243,13 @@ mod tests {
 
     use super::*;
 
-    /// Enters the chunks of a run whose one message is `text`.
+    /// Enters the chunks of a run whose one message is `text`, as copies.
     fn write(ledger: &mut Ledger, number: u64, text: &str) -> Save {
         let messages = [Message { bytes: text.into(), ..Message::default() }];
         let run = record_in_memory(&contrail_testkit::echo_elf(8), messages, &Options::default());
         let save = Save::new(number, Manifest::parse(run.unwrap().manifest().stored()).unwrap());
-        save.chunks.iter().for_each(|chunk| ledger.add_chunk(chunk.hash, chunk.size, number));
+        let stamp = Some(Stamp::Copy(save.manifest.facts().instructions));
+        save.chunks.iter().for_each(|chunk| ledger.add_chunk(chunk, stamp, number));
         save
     }
 
@@ -295,7 +316,8 @@ mod tests {
     fn a_run_whose_start_is_gone_gets_only_so_much_more_room() {
         let mut ledger = Ledger::default();
         let grow = |ledger: &mut Ledger, number: u8| {
-            ledger.add_chunk(ChunkHash([number; 32]), UNSENDABLE_BYTES_MAX, 0);
+            let chunk = Chunk { hash: ChunkHash([number; 32]), size: UNSENDABLE_BYTES_MAX };
+            ledger.add_chunk(chunk, None, 0);
             let overflows = ledger.take_overflow();
             ledger.note_start_is_gone();
             overflows
@@ -323,7 +345,7 @@ mod tests {
         let sent = length.chunks.get(0).hash;
         ledger.add_length(length);
         ledger.note_sent(sent);
-        ledger.add_chunk(ChunkHash([0; 32]), 2 * LEAD_BYTES_MAX, 1);
+        ledger.add_chunk(Chunk { hash: ChunkHash([0; 32]), size: 2 * LEAD_BYTES_MAX }, None, 1);
         assert!(ledger.is_too_far_ahead());
         ledger.note_failure();
         assert!(!ledger.is_too_far_ahead());

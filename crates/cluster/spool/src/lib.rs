@@ -10,10 +10,12 @@ mod leftovers;
 mod saves;
 mod sender;
 mod spool;
+mod transfer;
 
 use std::{env, io, path::PathBuf};
 
 use contrail_api::ErrorCode;
+use contrail_recording::ChunkHash;
 
 pub use address::{Address, Login};
 pub use leftovers::{foreign_spools, keep_sending_leftovers, leftovers, send_leftover};
@@ -33,6 +35,10 @@ pub enum Error {
     InUse,
     #[error("its file `lock` is missing; once its recorder has gone, make an empty one")]
     NoLock,
+    #[error("its file `manifest` is missing, and its chunks cannot be read without that")]
+    NoManifest,
+    #[error("the cluster's store has lost or damaged {} each time that it was sent", .0.name())]
+    NotStored(ChunkHash),
     #[error("the run was recorded for another cluster, that of {}", .0.display())]
     OtherCluster(PathBuf),
     #[error("the run was recorded for the user {meant}, and the token is that of {actual}")]

@@ -1,7 +1,7 @@
 //! A folder into which a recorder saves its run each second, and from which replaced chunks are removed.
 
 use std::{
-    fmt, fs,
+    fmt, fs, mem,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -9,7 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use contrail_recording::{
-    ChunkHash, INTERIM_NAME, MANIFEST_NAME, Manifest, Part, PartKind, WholeObjects, create_folder,
+    Chunk, ChunkHash, INTERIM_NAME, MANIFEST_NAME, Manifest, Part, PartKind, Stamp, WholeObjects,
+    create_folder, kept_with_damage,
 };
 use object_store::{Extensions, ObjectStore, ObjectStoreExt};
 use tokio::{sync::Notify, task::spawn_blocking};
@@ -17,6 +18,7 @@ use tokio::{sync::Notify, task::spawn_blocking};
 use crate::{
     Error,
     ledger::{Ledger, Save},
+    spool::EMPTY_NAME,
 };
 
 const PACING_PAUSE: Duration = Duration::from_millis(20);
@@ -48,7 +50,8 @@ pub(crate) enum Purpose {
     Recording,
 }
 
-/// A store that takes interim saves, for a recording that stays in the folder at `path`.
+/// A store for a recording that stays in the folder at `path`. It takes interim saves, and acknowledges
+/// a length only if the folder has all of its chunks.
 pub fn recording_store(path: &Path) -> Result<Arc<dyn ObjectStore>, contrail_recording::Error> {
     Ok(Intake { saves: Saves::new(path)?, purpose: Purpose::Recording }.into_store())
 }
@@ -102,20 +105,24 @@ impl Intake {
         bytes: Bytes,
         save: u64,
     ) -> object_store::Result<()> {
-        let (saves, size) = (&self.saves, bytes.len() as u64);
+        let saves = &self.saves;
+        let (chunk, stamp) = (Chunk { hash, size: bytes.len() as u64 }, Stamp::of(&bytes));
         if saves.ledger().take_overflow() {
             let source = Error::StartIsGone.into();
             return Err(object_store::Error::Generic { store: "spool", source });
+        }
+        if self.purpose == Purpose::Spool && !mem::replace(&mut saves.ledger().is_serving, true) {
+            saves.changed.notify_one();
         }
         while self.purpose == Purpose::PacedSpool && saves.ledger().is_too_far_ahead() {
             tokio::time::sleep(PACING_PAUSE).await;
         }
         let removal = saves.removal.lock().await;
-        saves.ledger().add_chunk(hash, size, save);
+        saves.ledger().add_chunk(chunk, stamp, save);
         drop(removal);
         saves.files.put(&hash.name().into(), bytes.into()).await?;
         // The chunk of a save that was skipped may have been struck out meanwhile.
-        saves.ledger().add_chunk(hash, size, save);
+        saves.ledger().add_chunk(chunk, stamp, save);
         Ok(())
     }
 
@@ -129,10 +136,14 @@ impl Intake {
         let (is_interim, stays) = (part.kind == PartKind::Interim, *purpose == Purpose::Recording);
         let name = if is_interim && stays { INTERIM_NAME } else { MANIFEST_NAME };
         saves.files.put(&name.into(), save.manifest.stored().clone().into()).await?;
-        if stays && !is_interim {
+        if !stays {
+            // While it is still there, the manifest beside it counts. The next save tries again.
+            _ = saves.files.delete(&EMPTY_NAME.into()).await;
+        } else if !is_interim {
             // An interim save that is no longer than the manifest is never adopted.
             _ = saves.files.delete(&INTERIM_NAME.into()).await;
         }
+        let (chunks, path) = (save.chunks.clone(), saves.path.clone());
         let add = move |ledger: &mut Ledger| {
             match (is_interim, stays) {
                 (true, _) => ledger.add_interim_save(save),
@@ -142,8 +153,21 @@ impl Intake {
             Vec::new()
         };
         saves.update(add).await;
+        let find_lost = move || chunks.iter().find(|&chunk| !is_in_folder(chunk, &path));
+        if stays
+            && !is_interim
+            && let Some(lost) = spawn_blocking(find_lost).await?
+        {
+            let reason =
+                format!("the folder has lost or damaged {}. All else is kept", lost.name());
+            return Err(kept_with_damage(reason));
+        }
         Ok(())
     }
+}
+
+fn is_in_folder(chunk: Chunk, folder: &Path) -> bool {
+    fs::metadata(folder.join(chunk.name())).is_ok_and(|file| file.len() == chunk.size)
 }
 
 #[async_trait::async_trait]

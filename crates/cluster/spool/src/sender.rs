@@ -5,21 +5,15 @@ use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 use contrail_api::{Big, ErrorCode, Idleness, NewUpload, SavedRecording};
 use contrail_client::{Client, Destination};
 use contrail_machine::InstructionCount;
-use contrail_recording::{
-    Chunk, ChunkHash, MANIFEST_NAME, MAX_CHUNK_BYTES, Manifest, Part, PartKind, RetentionOrder,
-};
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
-use tokio::time::{Instant, sleep};
+use contrail_recording::{Manifest, PartKind, RetentionOrder};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Address, Error, Login, Spool,
     ledger::{Save, Stage},
+    transfer::{is_kept, transfer},
 };
 
-const BYTES_AT_ONCE: u64 = 8 * MAX_CHUNK_BYTES;
-/// Small chunks wait for round trips, and not for the link.
-const CHUNKS_AT_ONCE_MAX: u64 = 32;
 /// A recorder speaks of an outage once it has lasted this long.
 const OUTAGE_TIME: Duration = Duration::from_secs(5);
 /// How often an idle sender looks for a new token or new nodes, which its heartbeats need too.
@@ -128,15 +122,14 @@ impl Sender {
             self.spool.remove();
             return Ok(None);
         };
-        let outcome = self.send(save, PartKind::Last).await;
-        if is_kept(&outcome) {
-            self.spool.remove();
-        }
-        outcome.map(Some)
+        let saved = self.send(save, PartKind::Last).await?;
+        self.spool.remove();
+        Ok(Some(saved))
     }
 
     /// Sends each length as it comes. Those that fall due meanwhile are sent as one, and interim saves go
-    /// as fresh lengths in between. Once the spool is closed and sent, this removes it, and gives the last acknowledgement.
+    /// as fresh lengths in between. Once the spool is closed and its last length acknowledged, this
+    /// removes it, and gives that acknowledgement.
     ///
     /// An outage is waited out however long it lasts, and so is a refusal until the spool is closed.
     pub async fn follow(
@@ -153,6 +146,9 @@ impl Sender {
                 Some(save) => {
                     let kind = if is_closed { PartKind::Last } else { PartKind::Length };
                     match self.send(save.clone(), kind).await {
+                        damage @ Err(_) if is_closed && is_kept(&damage) => {
+                            return damage.map(Some);
+                        }
                         outcome if is_kept(&outcome) => {
                             report(match last.insert(outcome) {
                                 Ok(saved) => Report::Saved(&save.manifest, saved),
@@ -163,10 +159,7 @@ impl Sender {
                         outcome => outcome.err(),
                     }
                 }
-                None if is_closed => {
-                    self.spool.remove();
-                    return last.transpose();
-                }
+                None if is_closed => return last.transpose().inspect(|_| self.spool.remove()),
                 None => self.idle(pause.is_some()).await.err(),
             };
             self.pass_on_retention();
@@ -177,6 +170,7 @@ impl Sender {
             };
             if matches!(error, Error::StartIsGone) {
                 self.spool.ledger().note_start_is_gone();
+                last = Some(Err(Error::StartIsGone));
             }
             refused_since = (!error.is_outage()).then(|| refused_since.unwrap_or(Instant::now()));
             if is_closed && refused_since.is_some_and(|since| since.elapsed() > REFUSAL_PATIENCE) {
@@ -190,6 +184,14 @@ impl Sender {
 
     /// Sends a fresh length, or keeps the upload alive until there may be something to send.
     async fn idle(&mut self, is_retry: bool) -> Result<(), Error> {
+        // A start that records nothing must leave no upload, which would count against its user.
+        if !self.spool.ledger().has_run() {
+            if self.address.user.is_none() {
+                self.log_in().await?;
+            }
+            _ = timeout(RELOAD_PERIOD, self.spool.saves.changed.notified()).await;
+            return Ok(());
+        }
         let left = self.next_fresh.saturating_duration_since(Instant::now());
         let fresh = (left.is_zero() || is_retry).then(|| self.spool.ledger().take_fresh_in_hand());
         if let Some(save) = fresh.flatten() {
@@ -230,24 +232,20 @@ impl Sender {
         }));
     }
 
-    /// Chunks leave the spool only once the cluster has kept a manifest that names them.
+    /// A chunk leaves the spool only once the cluster has kept a length that names it, and has vouched for it.
     async fn send(&mut self, save: Arc<Save>, kind: PartKind) -> Result<SavedRecording, Error> {
         let destination = self.connect().await?;
         let began = Instant::now();
         let outcome = transfer(&self.spool, &save, kind, &destination).await;
         let pause = (began.elapsed() * FRESH_PAUSE_PER_SENDING).clamp(FRESH_PAUSE, FRESH_PAUSE_MAX);
         self.next_fresh = began + pause;
-        if code(&outcome) == Some(ErrorCode::IncompleteUpload) {
-            self.spool.ledger().forget_what_was_sent();
-        }
-        let outcome = outcome.map_err(Error::from);
         if is_kept(&outcome) {
             self.destination = Some(destination);
             self.set_address(Address { has_saved: true, ..self.address.clone() })?;
             self.shown = save.manifest.facts().instructions;
             if kind == PartKind::Interim {
                 self.spool.ledger().note_shown(&save);
-            } else {
+            } else if kind == PartKind::Length || outcome.is_ok() {
                 self.delivered = save.manifest.facts().instructions;
                 self.spool.saves.update(move |ledger| ledger.deliver(&save)).await;
             }
@@ -258,12 +256,25 @@ impl Sender {
     }
 
     /// The client does not follow `client.toml` by itself, since the file may come to name another
-    /// cluster or user. Each change of the file leads through these checks.
+    /// cluster or user. Each change of the file leads through the checks, and so does a missed heartbeat.
     async fn connect(&mut self) -> Result<Destination, Error> {
-        let has_changed = self.login.reload();
-        if let Some(destination) = self.destination.take().filter(|_| !has_changed) {
+        if let Some(destination) = self.destination.take()
+            && !destination.has_missed_heartbeat()
+            && !self.login.reload()
+        {
             return Ok(destination);
         }
+        let (client, known_upload) = self.log_in().await?;
+        let upload = match known_upload {
+            Some(upload) => upload,
+            None => self.begin_upload(&client).await?,
+        };
+        Ok(client.resume_upload(upload))
+    }
+
+    /// Checks the cluster and the user. Also gives the spool's upload, if the cluster has it.
+    async fn log_in(&mut self) -> Result<(Client, Option<String>), Error> {
+        self.login.reload();
         let mut client = Client::new(&self.login.settings)?;
         if self.standing == Standing::Own {
             client = client.with_retry_timeout(OUTAGE_TIME);
@@ -287,11 +298,7 @@ impl Sender {
             user: Some(user),
             ..self.address.clone()
         })?;
-        let upload = match known_upload {
-            Some(upload) => upload,
-            None => self.begin_upload(&client).await?,
-        };
-        Ok(client.resume_upload(upload))
+        Ok((client, known_upload))
     }
 
     /// The spool's upload, if it has begun and the cluster has it.
@@ -327,40 +334,8 @@ impl Sender {
     }
 }
 
-async fn transfer(
-    spool: &Spool,
-    save: &Save,
-    kind: PartKind,
-    destination: &Destination,
-) -> Result<SavedRecording, contrail_client::Error> {
-    let send_chunk = |hash: ChunkHash| async move {
-        let bytes = spool.saves.read(&hash.name()).await?;
-        hash.verify(&bytes)?;
-        destination.store.put(&hash.name().into(), bytes.into()).await?;
-        spool.ledger().note_sent(hash);
-        Ok::<_, contrail_client::Error>(())
-    };
-    let unsent = spool.ledger().unsent(save);
-    let largest_bytes = unsent.iter().map(|chunk| chunk.size).fold(1, u64::max);
-    stream::iter(unsent)
-        .map(|Chunk { hash, .. }| send_chunk(hash))
-        .buffer_unordered((BYTES_AT_ONCE / largest_bytes).clamp(1, CHUNKS_AT_ONCE_MAX) as usize)
-        .try_collect::<()>()
-        .await?;
-    let (manifest, part) = (save.manifest.stored().clone(), Part { kind, save: save.number });
-    destination.store.put_opts(&MANIFEST_NAME.into(), manifest.into(), part.into()).await?;
-    Ok(destination.saved().expect("the manifest was written"))
-}
-
 fn code<T>(outcome: &Result<T, contrail_client::Error>) -> Option<ErrorCode> {
     outcome.as_ref().err()?.code()
-}
-
-/// Whether the cluster has all that the spool gave it, even if it could not acknowledge that.
-fn is_kept(outcome: &Result<SavedRecording, Error>) -> bool {
-    use contrail_client::Error::Recording;
-    use contrail_recording::Error::KeptWithDamage;
-    matches!(outcome, Ok(_) | Err(Error::Client(Recording(KeptWithDamage(_)))))
 }
 
 #[cfg(test)]
@@ -369,7 +344,6 @@ mod tests {
 
     use contrail_recording::{Options, record_in_memory};
     use contrail_settings::{ClientSettings, Secret};
-    use tokio::time::timeout;
 
     use super::*;
 

@@ -20,6 +20,9 @@ use crate::{
 const ADDRESS_NAME: &str = "spool.json";
 /// Only the kernel's lock on this file counts, so it ends with its process.
 const LOCK_NAME: &str = "lock";
+/// This file is there until the first save, and again once the cluster has acknowledged the last. Without
+/// it, a spool that has no manifest has lost it.
+pub(crate) const EMPTY_NAME: &str = "nothing-to-send";
 /// The lock file holds this much space, so that the address can be rewritten on a full disk.
 const SPARE_BYTES: usize = 64 << 10;
 
@@ -44,6 +47,7 @@ impl Spool {
         let fill = || {
             // Until it has an address, nobody takes the folder for a leftover.
             fs::write(path.join(LOCK_NAME), vec![0; SPARE_BYTES])?;
+            File::create(path.join(EMPTY_NAME))?;
             let spool = Spool::lock(&path)?;
             spool.write_address(address)?;
             for parent in path.ancestors().skip(1).take(new_folders) {
@@ -62,10 +66,12 @@ impl Spool {
             let manifest = Manifest::from_stored(fs::read(path.join(MANIFEST_NAME))?.into())?;
             for chunk in manifest.chunk_set().iter() {
                 if path.join(chunk.name()).try_exists()? {
-                    ledger.add_chunk(chunk.hash, chunk.size, 0);
+                    ledger.add_chunk(chunk, None, 0);
                 }
             }
             ledger.add_length(Save::new(0, manifest));
+        } else if !path.join(EMPTY_NAME).try_exists()? && path.join("chunks").try_exists()? {
+            return Err(Error::NoManifest);
         }
         ledger.end(Stage::Closed);
         drop(ledger);
@@ -138,10 +144,10 @@ impl Spool {
         write().or_else(|_| self.lock.set_len(0).and_then(|()| write()))
     }
 
-    /// The manifest goes first, so that a spool that is half removed counts as empty.
+    /// A spool that is half removed counts as empty.
     pub(crate) fn remove(&self) {
         // What stays behind is sent once more, which is harmless.
-        _ = fs::remove_file(self.saves.path.join(MANIFEST_NAME));
+        _ = fs::rename(self.saves.path.join(MANIFEST_NAME), self.saves.path.join(EMPTY_NAME));
         _ = fs::remove_dir_all(self.saves.path.join("chunks"));
         _ = fs::remove_file(self.saves.path.join(ADDRESS_NAME));
         _ = fs::remove_dir_all(&self.saves.path);

@@ -275,7 +275,7 @@ fn record_with(
             uploader,
             StreamWriter::with_listener(output_hasher.clone()),
             limits.map_or(u64::MAX, |limits| limits.manifest_bytes - MANIFEST_RESERVE_BYTES),
-            latest_event,
+            latest_event.clone(),
         ),
         program: StreamWriter::default(),
         checkpoints: CheckpointWriter::new(program.clone())?,
@@ -301,7 +301,10 @@ fn record_with(
         Err(reason) if limits.is_none() || matches!(reason, Error::Cancelled) => {
             return Err(reason);
         }
-        Err(reason) => recorder.finish_early(reason)?,
+        Err(reason) => {
+            latest_event.lose_track();
+            recorder.finish_early(reason)?
+        }
     };
 
     let mut file = ElfFile::with_capacity(elf.len())?;
@@ -378,11 +381,24 @@ impl Recorder<'_> {
                 if is_too_long && traffic.real_time().is_some() {
                     return Err(self.world.uploader.writer().end_early(Error::Full));
                 }
-                if is_too_long || traffic.has_lost_patience() {
+                if is_too_long {
                     return Ok(End::Fault(Fault::Stopped));
+                }
+                if traffic.has_lost_patience() {
+                    return self.stop();
                 }
             }
         }
+    }
+
+    /// Ends a run whose guest is still at work after a signal. A live guest has seen its connections
+    /// close, and so has failed to exit. A piped one has been told nothing, and is only cut short.
+    fn stop(&mut self) -> Result<End, Error> {
+        if self.world.calls.traffic.real_time().is_some() {
+            return Ok(End::Fault(Fault::Stopped));
+        }
+        self.save(OpenChunks::Copy, PartKind::Last)?;
+        Err(TrafficError::Interrupted.into())
     }
 
     /// Saves a run that has ended.

@@ -250,7 +250,7 @@ impl Writer {
         self.check_failure()?;
         let reserve = self.saving.as_ref().and_then(|saving| saving.reserve.as_ref());
         match (self.put_once(name, bytes.clone(), part).await, reserve) {
-            (Err(error), Some(reserve)) => {
+            (Err(error @ Error::Store { .. }), Some(reserve)) => {
                 reserve.release();
                 self.end_early(error);
                 self.put_once(name, bytes, part).await

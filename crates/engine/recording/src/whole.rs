@@ -37,8 +37,8 @@ pub trait WholeObjects: fmt::Debug + fmt::Display + Send + Sync + Sized + 'stati
 #[derive(Clone, Copy, Debug)]
 pub struct Part {
     pub kind: PartKind,
-    /// Counts the recorder's saves. A chunk has the number of the first save that can name it. If that
-    /// save or a later one does not name the chunk, no save after that will, unless it is written again.
+    /// Counts the recorder's saves. A chunk has the number of the first save that can name it. Only that
+    /// one names a [copy](crate::Stamp::Copy). Any other chunk may first be named by a later save.
     pub save: u64,
 }
 

@@ -67,8 +67,9 @@ impl Destination {
     ) -> anyhow::Result<()> {
         let saving = run.is_continuous.then(|| Saving::continuous(Box::new(announce)));
         if let Some(path) = &self.out {
-            let folder = claim(path)?;
-            let outcome = folder.store().and_then(|store| run.record(store, traffic, saving));
+            let _folder = claim(path)?;
+            let outcome =
+                recording_store(path).and_then(|store| run.record(store, traffic, saving));
             return self.describe(&outcome.map_err(|error| failure(error, path.display()))?).await;
         }
         let (name, labels) = (self.name(), self.labels.iter().cloned().collect());

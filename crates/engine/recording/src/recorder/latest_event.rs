@@ -12,10 +12,20 @@ pub struct LatestEvent(Arc<AtomicU64>);
 impl LatestEvent {
     /// Whether a length of so many instructions has every event so far.
     pub fn is_within(&self, length: InstructionCount) -> bool {
-        self.0.load(Ordering::Relaxed) < length.0
+        self.instruction() < length
+    }
+
+    /// A longer length than this has every event so far.
+    pub fn instruction(&self) -> InstructionCount {
+        InstructionCount(self.0.load(Ordering::Relaxed))
     }
 
     pub(super) fn set(&self, event: &Event) {
         self.0.store(event.instruction.0, Ordering::Relaxed);
+    }
+
+    /// The guest goes on unrecorded, so no length will ever have all of its events.
+    pub(super) fn lose_track(&self) {
+        self.0.store(u64::MAX, Ordering::Relaxed);
     }
 }

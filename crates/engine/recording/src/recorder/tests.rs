@@ -266,6 +266,7 @@ fn serve(store: Arc<dyn ObjectStore>, limits: Limits, all_served: CancellationTo
     });
     let no_disk = Reserve::in_folder(std::path::Path::new("/nonexistent"));
     let saving = Saving { reserve: Some(no_disk), ..Saving::continuous(listener) };
+    let latest_event = saving.latest_event.clone();
     let end = std::iter::from_fn(move || {
         all_served.cancel();
         None
@@ -277,6 +278,7 @@ fn serve(store: Arc<dyn ObjectStore>, limits: Limits, all_served: CancellationTo
         record_with(store, &echo_elf(8), &mut traffic, &options, go_on, Some((saving, limits)));
     let error = outcome.unwrap_err();
     assert_eq!(traffic.replies, MESSAGES);
+    assert!(!latest_event.is_within(InstructionCount(u64::MAX)), "it would be reported as idle");
     assert_eq!(Vec::from_iter(early_ends.try_iter()), [error.to_string()]);
     error
 }
@@ -310,4 +312,29 @@ fn a_disk_that_is_broken_or_hung_does_not_stop_a_live_guest() {
         let limits = Limits { live_slack, ..Limits::DEFAULT };
         assert!(serve(disk.into_store(), limits, all_served.clone()).is_transient());
     }
+}
+
+/// A pipe whose guest is far behind when the recorder is told to stop.
+struct Backlog(Messages<'static>);
+
+impl Traffic for Backlog {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        self.0.receive(cpu, capacity)
+    }
+
+    fn has_lost_patience(&mut self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_piped_guest_that_is_behind_at_a_signal_is_cut_short() {
+    let mut traffic = Backlog(Messages::new(std::iter::repeat(ping())));
+    let (store, go_on) = (Arc::new(InMemory::new()), &mut |_| ControlFlow::Continue(()));
+    let saving = Saving { is_continuous: false, ..Saving::continuous(Box::new(|_| {})) };
+    let run =
+        record_and_save(store, &echo_elf(8), &mut traffic, &Options::default(), go_on, saving);
+    let run = run.unwrap();
+    assert_eq!(run.facts().end, Ending::CutShort);
+    run.verify(NonZero::<usize>::MIN, &|_| ()).unwrap();
 }

@@ -1,0 +1,206 @@
+//! A node that takes one upload into memory by the catalog's rules, and has faults on demand.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    io,
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use axum::{
+    Json, Router,
+    extract::{DefaultBodyLimit, Path, Query, State},
+    routing::{get, post, put},
+};
+use bytes::Bytes;
+use contrail_api::{ApiError, ErrorCode, Idleness, ManifestOptions};
+use contrail_recording::{ChunkHash, Manifest, RecordingId};
+use contrail_settings::{ClientSettings, Secret};
+use contrail_spool::Login;
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+#[derive(Clone, Default)]
+pub(crate) struct FakeCluster(Arc<Mutex<Store>>);
+
+#[derive(Default)]
+pub(crate) struct Store {
+    pub(crate) chunks: BTreeMap<ChunkHash, Bytes>,
+    pub(crate) manifests: HashMap<RecordingId, Arc<Manifest>>,
+    pub(crate) newest: Option<Arc<Manifest>>,
+    pub(crate) acknowledged: HashSet<ChunkHash>,
+    pub(crate) uploads: usize,
+    pub(crate) idle_reports: usize,
+    /// So many further requests are refused.
+    pub(crate) refusals: usize,
+    /// So many further chunks are stored wrongly.
+    pub(crate) bad_writes: usize,
+}
+
+struct TlsListener(TcpListener, TlsAcceptor);
+
+type Reply<T = Json<Value>> = Result<T, ApiError>;
+
+impl FakeCluster {
+    pub(crate) async fn serve(&self) -> Login {
+        let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        let key = identity.signing_key.serialize_der().try_into().unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut tls = rustls::ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![identity.cert.der().clone()], key)
+            .unwrap();
+        tls.alpn_protocols = vec![b"h2".into()];
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let nodes = vec![format!("https://{}", socket.local_addr().unwrap())];
+        let routes = Router::new()
+            .route("/readyz", get(async || ()))
+            .route("/v1/session", get(session))
+            .route("/v1/uploads", post(begin))
+            .route("/v1/uploads/{upload}/heartbeat", put(heartbeat))
+            .route("/v1/uploads/{upload}/chunks/{hash}", put(put_chunk))
+            .route("/v1/uploads/{upload}/manifest", put(put_manifest))
+            .route("/v1/recordings", get(list))
+            .route("/v1/recordings/{id}/chunks/{hash}", get(get_chunk))
+            .route("/v1/recordings/{id}/manifest", get(get_manifest))
+            .layer(DefaultBodyLimit::disable())
+            .with_state(self.clone());
+        tokio::spawn(axum::serve(TlsListener(socket, Arc::new(tls).into()), routes).into_future());
+        let settings =
+            ClientSettings { nodes, token: Secret::new("t"), ca_certificate: identity.cert.pem() };
+        Login { file: "/nonexistent/client.toml".into(), settings }
+    }
+
+    pub(crate) fn store(&self) -> MutexGuard<'_, Store> {
+        self.0.lock().unwrap()
+    }
+
+    fn admit(&self) -> Reply<MutexGuard<'_, Store>> {
+        let mut store = self.store();
+        match count_down(&mut store.refusals) {
+            true => Err(ApiError::new(ErrorCode::Forbidden, "refused on purpose")),
+            false => Ok(store),
+        }
+    }
+}
+
+impl Store {
+    pub(crate) fn lose_unacknowledged_chunks(&mut self) {
+        self.chunks.retain(|hash, _| self.acknowledged.contains(hash));
+    }
+
+    fn sound_chunk(&self, hash: ChunkHash) -> Option<Bytes> {
+        self.chunks.get(&hash).filter(|bytes| hash.verify(bytes).is_ok()).cloned()
+    }
+
+    fn grow(&mut self, manifest: &Arc<Manifest>) -> Reply<()> {
+        let old = self.newest.as_ref().map(|newest| newest.chunks()).unwrap_or_default();
+        let mut added = manifest.chunks().into_iter().filter(|chunk| !old.contains(chunk));
+        if !added.all(|chunk| self.chunks.contains_key(&chunk.hash)) {
+            return Err(ApiError::new(ErrorCode::IncompleteUpload, "the upload lacks a chunk"));
+        }
+        if let Some(newest) = &self.newest
+            && !manifest.continues_lists(newest.id(), &newest.prefix().unwrap())
+        {
+            return Err(ApiError::new(ErrorCode::BadRecording, "it is no continuation"));
+        }
+        self.manifests.insert(manifest.id(), manifest.clone());
+        self.newest = Some(manifest.clone());
+        Ok(())
+    }
+}
+
+fn count_down(count: &mut usize) -> bool {
+    count.checked_sub(1).map(|less| *count = less).is_some()
+}
+
+async fn session(State(cluster): State<FakeCluster>) -> Reply {
+    let token = json!({ "id": "t", "user": "ann", "administrator": false, "revoked": false });
+    cluster.admit().map(|_| Json(token))
+}
+
+async fn begin(State(cluster): State<FakeCluster>) -> Reply {
+    cluster.admit()?.uploads += 1;
+    Ok(Json(json!({ "id": "upload", "received": [] })))
+}
+
+async fn heartbeat(State(cluster): State<FakeCluster>, Query(idleness): Query<Idleness>) -> Reply {
+    cluster.admit()?.idle_reports += usize::from(idleness.idle_at.is_some());
+    Ok(Json(json!({ "period_milliseconds": 250 })))
+}
+
+async fn put_chunk(
+    State(cluster): State<FakeCluster>,
+    Path((_, hash)): Path<(String, ChunkHash)>,
+    bytes: Bytes,
+) -> Reply<()> {
+    let mut store = cluster.admit()?;
+    let bytes = if count_down(&mut store.bad_writes) { vec![0; bytes.len()].into() } else { bytes };
+    store.chunks.insert(hash, bytes);
+    Ok(())
+}
+
+async fn put_manifest(
+    State(cluster): State<FakeCluster>,
+    Query(options): Query<ManifestOptions>,
+    bytes: Bytes,
+) -> Reply {
+    let (mut store, manifest) = (cluster.admit()?, Arc::new(Manifest::from_stored(bytes).unwrap()));
+    if !store.manifests.contains_key(&manifest.id()) {
+        store.grow(&manifest)?;
+    }
+    if options.fresh.is_none() {
+        if manifest.chunks().iter().any(|chunk| store.sound_chunk(chunk.hash).is_none()) {
+            return Err(ApiError::new(ErrorCode::DamagedRun, "a chunk is lost or damaged"));
+        }
+        store.acknowledged.extend(manifest.chunks().iter().map(|chunk| chunk.hash));
+    }
+    Ok(Json(claim(&manifest)))
+}
+
+async fn list(State(cluster): State<FakeCluster>) -> Reply {
+    Ok(Json(json!({ "recordings": Vec::from_iter(cluster.admit()?.newest.as_deref().map(claim)) })))
+}
+
+async fn get_chunk(
+    State(cluster): State<FakeCluster>,
+    Path((_, hash)): Path<(RecordingId, ChunkHash)>,
+) -> Reply<Bytes> {
+    cluster.admit()?.sound_chunk(hash).ok_or(ApiError::new(ErrorCode::UnknownChunk, "no chunk"))
+}
+
+async fn get_manifest(
+    State(cluster): State<FakeCluster>,
+    Path(id): Path<RecordingId>,
+) -> Reply<Bytes> {
+    Ok(cluster.admit()?.manifests[&id].stored().clone())
+}
+
+fn claim(manifest: &Manifest) -> Value {
+    json!({
+        "id": manifest.id(), "claim": "upload", "name": "day", "owner": "ann", "readers": [],
+        "uploaded_unix_seconds": 0, "chunks": 0, "stored_bytes": 0, "facts": manifest.facts(),
+    })
+}
+
+impl axum::serve::Listener for TlsListener {
+    type Io = TlsStream<TcpStream>;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
+        loop {
+            let (socket, peer) = self.0.accept().await.unwrap();
+            _ = socket.set_nodelay(true);
+            if let Ok(stream) = self.1.accept(socket).await {
+                return (stream, peer);
+            }
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
