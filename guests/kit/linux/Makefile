@@ -16,9 +16,13 @@ objects/%.o: %
 
 MUSL := lib/libc/musl
 EDITED := internal/floatscan internal/intscan stdio/vfprintf
+# A program may loop on these, and they can return with no atomic operation. Each gets a tick.
+TICKED := thread/pthread_join thread/pthread_mutex_trylock thread/pthread_rwlock_tryrdlock \
+	thread/sem_getvalue thread/sem_trywait
 # The kit has its own versions of these.
 REPLACED := thread/clone thread/syscall_cp thread/__unmapself misc/syslog \
-	malloc/calloc malloc/free network/res_msend stdio/__stdout_write time/clock_gettime $(EDITED)
+	malloc/calloc malloc/free network/res_msend select/select stdio/__stdout_write time/clock_gettime \
+	$(EDITED) $(TICKED)
 FOR_RISCV := $(wildcard $(MUSL)/src/*/riscv32/*.[csS])
 PORTABLE := $(filter-out $(addsuffix .c,$(basename $(subst /riscv32/,/,$(FOR_RISCV)))), \
 	$(wildcard $(MUSL)/src/*/*.c $(MUSL)/src/malloc/mallocng/*.c))
@@ -26,8 +30,10 @@ KEPT := $(filter-out $(foreach name,$(REPLACED),$(MUSL)/src/$(name).c \
 	$(MUSL)/src/$(dir $(name))riscv32/$(notdir $(name)).s),$(PORTABLE) $(FOR_RISCV))
 WRAPPERS := $(call objects,kit/numbers/arithmetic.S)
 EDITED_OBJECTS := $(call objects,$(EDITED:%=edited/%.c))
+TICKED_OBJECTS := $(call objects,$(TICKED:%=ticked/%.c))
 OWN_OBJECTS := $(call objects,$(sort $(wildcard kit/linux/musl/*.c)))
-MUSL_OBJECTS := $(WRAPPERS) $(EDITED_OBJECTS) $(OWN_OBJECTS) $(call objects,$(sort $(KEPT)))
+MUSL_OBJECTS := $(WRAPPERS) $(EDITED_OBJECTS) $(TICKED_OBJECTS) $(OWN_OBJECTS) \
+	$(call objects,$(sort $(KEPT)))
 MATH_OBJECTS := $(WRAPPERS) $(filter objects/$(MUSL)/src/math/%,$(MUSL_OBJECTS))
 # musl has all of these in one library.
 EMPTY := $(patsubst %,out/lib%.a,atomic crypt dl m pthread resolv rt stdc++ util)
@@ -37,13 +43,19 @@ $(MUSL_OBJECTS): COMPILE = $(CLANG) -std=c99 -ffreestanding -fno-strict-aliasing
 	$(addprefix -isystem$(MUSL)/,arch/riscv32 arch/generic src/include src/internal)
 
 $(EDITED_OBJECTS): COMPILE += -include kit/numbers/musl.h -ffile-prefix-map=edited=kit/$(MUSL)/src
+$(TICKED_OBJECTS): COMPILE += -include entries.h -ffile-prefix-map=ticked=kit/$(MUSL)/src
 
 objects/$(MUSL)/src/malloc/lite_malloc.c.o: COMPILE += -Dmalloc=__large_malloc
+objects/$(MUSL)/src/malloc/mallocng/aligned_alloc.c.o: COMPILE += -D__libc_malloc_impl=__allocate_large
 objects/$(MUSL)/src/malloc/mallocng/malloc_usable_size.c.o: COMPILE += -Dmalloc_usable_size=__large_usable_size
 
 edited/%.c: $(MUSL)/src/%.c
 	mkdir -p $(@D)
 	sed -f kit/numbers/musl.sed $< >$@
+
+ticked/%.c: $(MUSL)/src/%.c
+	mkdir -p $(@D)
+	sed 's/^{$$/{ __kit_tick();/' $< >$@
 
 $(EMPTY):
 	$(ARCHIVE) $@

@@ -2,42 +2,55 @@
 
 use std::{
     collections::VecDeque,
-    io::{self, ErrorKind, Write},
-    net::Shutdown,
-    thread,
+    io::{self, ErrorKind, Read, Write},
+    net::{Shutdown, SocketAddr},
     time::{Duration, Instant},
 };
 
-use mio::net::TcpStream;
+use mio::{event::Event, net::TcpStream};
+use rustix::net::sockopt;
 
-use crate::control::Ends;
+use crate::control::{Ends, SocketOption};
 
 /// A guest that sends more than this ahead of a peer is made to wait.
 const MOST_UNSENT_BYTES: usize = 4 << 20;
-/// How long a peer may keep the whole guest waiting.
-const STALL_PATIENCE: Duration = Duration::from_secs(2);
-const STALL_STEP: Duration = Duration::from_millis(1);
 
+/// Dropping it closes it. Its peer gets a reset, and not a clean end, if any bytes were still unsent.
 #[derive(Debug)]
 pub(crate) struct Connection {
-    pub(crate) socket: TcpStream,
-    /// The guest's name for its request, until the connection is made.
-    pub(crate) ticket: Option<u32>,
+    socket: TcpStream,
+    pub(crate) peer: SocketAddr,
+    pub(crate) origin: Origin,
     /// Whether it is in line to be served.
     pub(crate) is_queued: bool,
-    pub(crate) may_have_input: bool,
+    may_have_input: bool,
     /// The peer has hung up, so no further event will say that its last bytes are followed by an end.
-    pub(crate) has_hung_up: bool,
+    has_hung_up: bool,
     pub(crate) input_has_ended: bool,
     pub(crate) is_paused: bool,
+    /// The guest has sent nothing since the peer's last bytes.
+    is_unanswered: bool,
     pub(crate) output: Output,
+    /// Why nothing more can be sent. What had arrived by then can still be read.
+    pub(crate) failure: Option<ErrorKind>,
+    pub(crate) guest_knows_of_failure: bool,
     /// Bytes that were written, and that the guest has not been told of.
     pub(crate) unacknowledged: usize,
     unsent: VecDeque<u8>,
     /// When `unsent` last shrank, or stopped being empty.
     progressed_at: Instant,
-    /// How long it has kept other connections waiting, since it last caught up.
-    stalled: Duration,
+    /// How long it has kept other clients waiting, since it last caught up.
+    pub(crate) stalled: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Accepted,
+    /// `ticket` is the guest's name for its request.
+    Dialling {
+        ticket: u32,
+    },
+    Dialled,
 }
 
 /// What is to happen once every byte is sent.
@@ -48,18 +61,29 @@ pub(crate) enum Output {
     Closed,
 }
 
+#[derive(Debug)]
+pub(crate) enum Input<'a> {
+    Bytes(&'a [u8]),
+    /// The peer itself has said that it will send no more.
+    CleanEnd,
+}
+
 impl Connection {
-    pub(crate) fn new(socket: TcpStream, ticket: Option<u32>) -> Connection {
+    pub(crate) fn new(socket: TcpStream, peer: SocketAddr, origin: Origin) -> Connection {
         _ = socket.set_nodelay(true);
         Connection {
             socket,
-            ticket,
+            peer,
+            origin,
             is_queued: false,
             may_have_input: false,
             has_hung_up: false,
             input_has_ended: false,
             is_paused: false,
+            is_unanswered: false,
             output: Output::Open,
+            failure: None,
+            guest_knows_of_failure: false,
             unacknowledged: 0,
             unsent: VecDeque::new(),
             progressed_at: Instant::now(),
@@ -67,77 +91,164 @@ impl Connection {
         }
     }
 
+    pub(crate) fn note(&mut self, event: &Event) {
+        self.has_hung_up |= event.is_read_closed() || event.is_error();
+        self.may_have_input |= event.is_readable() || self.has_hung_up;
+        if event.is_error()
+            && let Ok(Some(error)) = self.socket.take_error()
+        {
+            self.fail(error.kind());
+        }
+    }
+
     /// `None` while it is still being dialled.
     pub(crate) fn ends(&self) -> io::Result<Option<Ends>> {
-        if let Some(error) = self.socket.take_error()? {
-            return Err(error);
-        }
-        match self.socket.peer_addr() {
-            Err(error) if error.kind() == ErrorKind::NotConnected => Ok(None),
-            peer => Ok(Some(Ends { peer: peer?, local: self.socket.local_addr()? })),
-        }
+        let peer = match (self.failure, self.socket.peer_addr()) {
+            // Only a connection that was made can be reset.
+            (Some(ErrorKind::ConnectionReset | ErrorKind::BrokenPipe), _) => self.peer,
+            (Some(failure), _) => return Err(failure.into()),
+            (None, Err(error)) if error.kind() == ErrorKind::NotConnected => return Ok(None),
+            (None, peer) => peer?,
+        };
+        Ok(Some(Ends { peer, local: self.socket.local_addr()? }))
+    }
+
+    pub(crate) fn set_option(&self, option: SocketOption) {
+        let socket = &self.socket;
+        // The guest has refused the values that Linux does.
+        _ = match option {
+            SocketOption::KeepAlive(is_on) => sockopt::set_socket_keepalive(socket, is_on),
+            SocketOption::KeepIdle(span) => sockopt::set_tcp_keepidle(socket, span),
+            SocketOption::KeepInterval(span) => sockopt::set_tcp_keepintvl(socket, span),
+            SocketOption::KeepCount(count) => sockopt::set_tcp_keepcnt(socket, count),
+            SocketOption::UserTimeout { milliseconds } => {
+                sockopt::set_tcp_user_timeout(socket, milliseconds)
+            }
+        };
     }
 
     pub(crate) fn wants_reading(&self) -> bool {
         self.may_have_input && !self.input_has_ended && !self.is_paused
     }
 
-    /// How long its peer has taken none of the bytes that wait for it. `None` if none wait.
-    pub(crate) fn stuck_for(&self) -> Option<Duration> {
-        (!self.unsent.is_empty()).then(|| self.progressed_at.elapsed())
+    /// Whether the host holds bytes from the peer.
+    pub(crate) fn has_input(&self) -> bool {
+        self.may_have_input && self.socket.peek(&mut [0]).is_ok_and(|count| count > 0)
+    }
+
+    /// Whether its peer could be served, if the guest were free.
+    pub(crate) fn is_live_client(&self) -> bool {
+        self.origin == Origin::Accepted && self.output != Output::Closed && self.failure.is_none()
+    }
+
+    pub(crate) fn waits_for_the_guest(&self) -> bool {
+        self.is_unanswered || self.is_paused || self.has_input()
+    }
+
+    /// `None` if nothing has come, or if the input has ended in a failure.
+    pub(crate) fn read<'a>(&mut self, buffer: &'a mut [u8]) -> Option<Input<'a>> {
+        match self.socket.read(buffer) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.may_have_input = false,
+            Err(error) => {
+                self.fail(error.kind());
+                self.input_has_ended = true;
+            }
+            Ok(0) => {
+                self.input_has_ended = true;
+                // Linux tells of a failure once, and reads give 0 from then on. It says `BrokenPipe`
+                // for a reset that came after a clean end.
+                let is_clean = matches!(self.failure, None | Some(ErrorKind::BrokenPipe));
+                return is_clean.then_some(Input::CleanEnd);
+            }
+            Ok(count) => {
+                // A short read has emptied the socket, so a second call would be wasted.
+                self.may_have_input = count == buffer.len() || self.has_hung_up;
+                self.is_unanswered = true;
+                return Some(Input::Bytes(&buffer[..count]));
+            }
+        }
+        None
+    }
+
+    pub(crate) fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.unsent.len() > MOST_UNSENT_BYTES
+    }
+
+    /// Whether its peer has, for so long, taken none of the bytes that wait for it.
+    pub(crate) fn is_stuck_for(&mut self, span: Duration) -> bool {
+        let seems_stuck = |it: &Connection| it.has_unsent() && it.progressed_at.elapsed() >= span;
+        // Linux raises no event until the peer has taken a third of the socket's buffer.
+        if seems_stuck(self) {
+            self.flush();
+        }
+        seems_stuck(self)
     }
 
     /// Keeps what the socket does not take at once.
-    pub(crate) fn send(&mut self, mut bytes: &[u8], has_company: bool) -> io::Result<()> {
-        if self.output != Output::Open {
-            return Ok(());
+    pub(crate) fn send(&mut self, mut bytes: &[u8]) {
+        if self.output != Output::Open || self.failure.is_some() {
+            return;
         }
-        self.await_room(has_company)?;
+        self.is_unanswered = false;
         if self.unsent.is_empty() {
-            let written = write_some(&self.socket, bytes)?;
+            let written = match write_some(&self.socket, bytes) {
+                Ok(written) => written,
+                Err(error) => return self.fail(error.kind()),
+            };
             self.unacknowledged += written;
             bytes = &bytes[written..];
             if !bytes.is_empty() {
                 self.progressed_at = Instant::now();
+                // Set now, it holds even if the recorder is killed.
+                reset_when_closed(&self.socket);
             }
         }
         self.unsent.extend(bytes);
-        Ok(())
     }
 
-    pub(crate) fn flush(&mut self) -> io::Result<()> {
+    pub(crate) fn flush(&mut self) {
+        if self.unsent.is_empty() {
+            return;
+        }
         while !self.unsent.is_empty() {
-            let written = write_some(&self.socket, self.unsent.as_slices().0)?;
-            if written == 0 {
-                return Ok(());
-            }
+            let written = match write_some(&self.socket, self.unsent.as_slices().0) {
+                Ok(0) => return,
+                Ok(written) => written,
+                Err(error) => return self.fail(error.kind()),
+            };
             self.unsent.drain(..written);
             self.unacknowledged += written;
             self.progressed_at = Instant::now();
         }
-        (self.unsent, self.stalled) = (VecDeque::new(), Duration::ZERO);
-        match self.output {
-            Output::Open => {}
-            Output::ShutDown | Output::Closed => _ = self.socket.shutdown(Shutdown::Write),
-        }
-        Ok(())
+        self.unsent = VecDeque::new();
+        _ = sockopt::set_socket_linger(&self.socket, None);
+        self.end_output(self.output);
     }
 
-    /// A lone peer may be as slow as it likes, so long as it keeps reading.
-    fn await_room(&mut self, has_company: bool) -> io::Result<()> {
-        while self.unsent.len() > MOST_UNSENT_BYTES {
-            let began = Instant::now();
-            thread::sleep(STALL_STEP);
-            if has_company {
-                self.stalled += began.elapsed();
-            }
-            self.flush()?;
-            if self.stuck_for().is_some_and(|stuck| stuck.max(self.stalled) > STALL_PATIENCE) {
-                return Err(ErrorKind::TimedOut.into());
-            }
+    pub(crate) fn end_output(&mut self, output: Output) {
+        self.output = self.output.max(output);
+        if self.output == Output::ShutDown && self.unsent.is_empty() && self.failure.is_none() {
+            _ = self.socket.shutdown(Shutdown::Write);
         }
-        Ok(())
     }
+
+    pub(crate) fn reset(self) {
+        reset_when_closed(&self.socket);
+    }
+
+    fn fail(&mut self, reason: ErrorKind) {
+        self.failure.get_or_insert(reason);
+        self.unsent = VecDeque::new();
+        (self.may_have_input, self.has_hung_up) = (true, true);
+    }
+}
+
+pub(crate) fn reset_when_closed(socket: &TcpStream) {
+    _ = sockopt::set_socket_linger(socket, Some(Duration::ZERO));
 }
 
 /// Writes until the socket is full, after which it will raise an event when it has room.

@@ -15,6 +15,7 @@ pub(crate) enum Version {
     None,
     One,
     Two,
+    Three,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -29,8 +30,13 @@ pub(crate) enum Request<'a> {
     Connect {
         ticket: u32,
         address: SocketAddr,
+        /// Where to dial from, if the guest has bound its socket.
+        local: Option<SocketAddr>,
     },
+    Option(Channel, SocketOption),
     Close(Channel),
+    /// The peer is to get a reset.
+    Abort(Channel),
     /// The guest will send no more on this connection.
     Shutdown(Channel),
     /// The guest has enough unread bytes of this channel for now.
@@ -39,6 +45,16 @@ pub(crate) enum Request<'a> {
     /// The guest wants the contents of a file.
     Read(Channel),
     Unsupported(&'a str),
+}
+
+/// The options by which Linux finds out that a peer has vanished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SocketOption {
+    KeepAlive(bool),
+    KeepIdle(Duration),
+    KeepInterval(Duration),
+    KeepCount(u32),
+    UserTimeout { milliseconds: u32 },
 }
 
 #[derive(Debug)]
@@ -61,12 +77,20 @@ pub(crate) enum Notice {
     Eof(Channel),
     /// The connection is gone, or the file cannot be read.
     Reset(Channel),
+    /// The connection is gone, since its peer did not answer.
+    TimedOut(Channel),
+    /// Nothing more can be sent on a paused connection. Its remaining input ends with a reset.
+    Broken(Channel),
     /// This many more of the guest's bytes have left the recorder.
     Sent(Channel, usize),
     /// This many messages follow at once.
     Ready(usize),
     Timer,
     Alarm,
+    /// The wall clock is now this many nanoseconds ahead of the guest's readings.
+    Clock(i64),
+    /// The recorder has been told to stop, and will read from no peer again.
+    Stop,
 }
 
 /// The real addresses of a connection.
@@ -84,22 +108,46 @@ impl Request<'_> {
         Some(match verb {
             "start" if rest == "1" => Request::Start(Version::One),
             "start" if rest == "2" => Request::Start(Version::Two),
+            "start" if rest == "3" => Request::Start(Version::Three),
             "wait" => Request::Wait(Duration::from_nanos(rest.parse().ok()?)),
             "alarm" => Request::Alarm(Time(rest.parse().ok()?)),
             "listen" => Request::Listen(rest.parse().ok()?),
             "unlisten" => Request::Unlisten(rest.parse().ok()?),
             "connect" => {
-                let (ticket, rest) = rest.split_once(' ')?;
-                let (host, port) = rest.split_once(' ')?;
-                let address = SocketAddr::new(host.parse().ok()?, port.parse().ok()?);
-                Request::Connect { ticket: ticket.parse().ok()?, address }
+                let words = Vec::from_iter(rest.split(' '));
+                let address = |index: usize| {
+                    let (host, port) = (words.get(index)?, words.get(index + 1)?);
+                    Some(SocketAddr::new(host.parse().ok()?, port.parse().ok()?))
+                };
+                let ticket = words[0].parse().ok()?;
+                Request::Connect { ticket, address: address(1)?, local: address(3) }
             }
+            "option" => {
+                let (channel, option) = rest.split_once(' ')?;
+                Request::Option(Channel(channel.parse().ok()?), SocketOption::parse(option)?)
+            }
+            "abort" => Request::Abort(channel()?),
             "close" => Request::Close(channel()?),
             "shutdown" => Request::Shutdown(channel()?),
             "pause" => Request::Pause(channel()?),
             "resume" => Request::Resume(channel()?),
             "read" => Request::Read(channel()?),
             "unsupported" => Request::Unsupported(rest),
+            _ => return None,
+        })
+    }
+}
+
+impl SocketOption {
+    fn parse(text: &str) -> Option<SocketOption> {
+        let (name, value) = text.split_once(' ')?;
+        let value: u32 = value.parse().ok()?;
+        Some(match name {
+            "keep-alive" => SocketOption::KeepAlive(value != 0),
+            "keep-idle" => SocketOption::KeepIdle(Duration::from_secs(value.into())),
+            "keep-interval" => SocketOption::KeepInterval(Duration::from_secs(value.into())),
+            "keep-count" => SocketOption::KeepCount(value),
+            "user-timeout" => SocketOption::UserTimeout { milliseconds: value },
             _ => return None,
         })
     }
@@ -119,16 +167,21 @@ impl fmt::Display for Notice {
                     ErrorKind::PermissionDenied => "forbidden",
                     ErrorKind::ConnectionRefused => "refused",
                     ErrorKind::TimedOut => "timeout",
+                    ErrorKind::AddrInUse | ErrorKind::AddrNotAvailable => "unavailable",
                     _ => "unreachable",
                 };
                 write!(formatter, "failed {ticket} {reason}")
             }
             Notice::Eof(channel) => write!(formatter, "eof {channel}"),
             Notice::Reset(channel) => write!(formatter, "reset {channel}"),
+            Notice::TimedOut(channel) => write!(formatter, "reset {channel} timeout"),
+            Notice::Broken(channel) => write!(formatter, "broken {channel}"),
             Notice::Sent(channel, count) => write!(formatter, "sent {channel} {count}"),
             Notice::Ready(count) => write!(formatter, "ready {count}"),
             Notice::Timer => write!(formatter, "timer"),
             Notice::Alarm => write!(formatter, "alarm"),
+            Notice::Clock(lead) => write!(formatter, "clock {lead}"),
+            Notice::Stop => write!(formatter, "stop"),
         }
     }
 }

@@ -41,12 +41,22 @@ impl Inbox {
         }
     }
 
-    /// Tells the guest that the waiting messages came together, so that it reads the clock once.
+    /// Tells the guest that the waiting messages came together, so that it can take in all of them.
     pub(crate) fn announce_batch(&mut self) {
-        if self.version == Version::Two && self.messages.len() >= LEAST_ANNOUNCED_BATCH {
-            self.notify(Notice::Ready(self.messages.len()));
-            self.messages.rotate_right(1);
+        if self.version >= Version::Two && self.messages.len() >= LEAST_ANNOUNCED_BATCH {
+            self.notify_first(Notice::Ready(self.messages.len()));
         }
+    }
+
+    /// Puts a notice ahead of the waiting messages.
+    pub(crate) fn notify_first(&mut self, notice: Notice) {
+        let waiting = self.messages.len();
+        self.notify(notice);
+        self.messages.rotate_left(waiting);
+    }
+
+    pub(crate) fn has_bytes_of(&self, channel: Channel) -> bool {
+        self.messages.iter().any(|message| message.0 == channel)
     }
 
     /// Up to `capacity` bytes of the oldest message.

@@ -3,10 +3,13 @@
 //!
 //! The guest's own thread serves every socket, and reads more only once the guest has taken all that
 //! was read. So a fast sender is held back by TCP. Replies that a slow client has not taken wait here.
+//! No end that was not clean is passed on as clean, in either direction, and no wait for a peer keeps
+//! the recorder from saving or from stopping.
 //!
 //! A guest that asks on the control channel also learns of connections, and gets timeouts, arguments,
 //! files and outgoing connections. Any other guest sees only its clients' bytes.
 
+mod clock;
 mod connection;
 mod control;
 mod exit_timer;
@@ -15,13 +18,14 @@ mod inbox;
 mod network;
 mod ports;
 mod standard_input;
+mod standard_output;
 mod surroundings;
 
 use std::{
     collections::{HashSet, VecDeque},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind},
     net::SocketAddr,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use contrail_machine::{Channel, Cpu, Received, Time};
@@ -30,12 +34,14 @@ use rand::RngCore;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    clock::Clock,
     connection::Output,
     control::{Notice, Request, Version},
     exit_timer::ExitTimer,
     inbox::Inbox,
     network::Network,
     standard_input::StandardInput,
+    standard_output::StandardOutput,
 };
 pub use crate::{
     files::{FileError, HostFiles},
@@ -49,68 +55,102 @@ pub struct Bridge {
     network: Network,
     /// `None` once it has ended.
     standard_input: Option<StandardInput>,
+    standard_output: StandardOutput,
     inbox: Inbox,
     /// When the next `recv` times out.
     deadline: Option<Instant>,
     alarm: Option<Time>,
-    now: Time,
+    clock: Clock,
     /// The end of the standard output and error, if nobody sees those.
     last_output: VecDeque<u8>,
     warn: fn(&str),
     warnings: HashSet<String>,
     stop: CancellationToken,
+    /// It starts when the stop is noticed.
     exit_timer: Option<ExitTimer>,
+    phase: Phase,
+}
+
+/// How much the guest has been told of the stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Serving,
+    /// It has had [`Notice::Stop`], and may finish sending.
+    Stopping,
+    /// Its traffic has ended.
+    Stopped,
 }
 
 /// The lower channels are left to the guest, whose standard input, output and error are 0, 1 and 2.
 pub const FIRST_CHANNEL: Channel = Channel(100);
-/// Further connections are closed at once.
+/// Further connections are reset at once.
 pub const MOST_CONNECTIONS: usize = 256;
 const STANDARD_INPUT: Channel = Channel(0);
 const STANDARD_OUTPUT: Channel = Channel(1);
 const STANDARD_ERROR: Channel = Channel(2);
 /// How soon a waiting guest notices the stop, and `accept` is tried again after an error.
 const PAUSE: Duration = Duration::from_millis(50);
+/// Once the guest has exited, a peer that takes nothing for this long is given up. The service may be
+/// waiting to be started again.
+const LAST_LINGER: Duration = Duration::from_secs(60);
+/// A guest is no privileged user, whoever runs its recorder.
+const PRIVILEGED_PORTS: std::ops::Range<u16> = 1..1024;
 const LAST_OUTPUT_BYTES: usize = 400;
 const MOST_WARNINGS: usize = 64;
 
 impl Bridge {
     /// The traffic ends when `stop` is cancelled, or when nothing more can arrive. `warn` hears once
-    /// of each thing that the guest wanted and could not have.
+    /// of each thing that the guest wanted and could not have, and of each peer that was given up.
     pub fn new(
         listeners: Vec<Listener>,
         surroundings: Surroundings,
         warn: fn(&str),
         stop: CancellationToken,
     ) -> io::Result<Bridge> {
-        let network = Network::new(listeners)?;
+        let network = Network::new(listeners, warn)?;
         let read_input = || StandardInput::start(network.waker()?);
+        let standard_output = surroundings.stdio.then(StandardOutput::take).transpose()?;
         Ok(Bridge {
             standard_input: surroundings.stdio.then(read_input).transpose()?,
+            standard_output: standard_output.unwrap_or_default(),
             surroundings,
             network,
             inbox: Inbox::default(),
             deadline: None,
             alarm: None,
-            now: Time(0),
+            clock: Clock::start(),
             last_output: VecDeque::new(),
             warn,
             warnings: HashSet::new(),
             stop,
             exit_timer: None,
+            phase: Phase::Serving,
         })
     }
 
-    /// It stands still if the host's clock is set back.
-    fn read_clock(&mut self) -> Time {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.now = self.now.max(Time(since_1970.as_nanos() as u64));
-        self.now
+    fn guest_clock(&mut self) -> Time {
+        self.steady_time().unwrap_or_else(|| self.clock.event_time())
+    }
+
+    /// `None` until the recorder is told to stop.
+    fn exit_timer(&mut self) -> Option<&ExitTimer> {
+        if self.exit_timer.is_none() && self.stop.is_cancelled() {
+            self.exit_timer = Some(ExitTimer::start());
+            self.network.stop();
+        }
+        self.exit_timer.as_ref()
+    }
+
+    fn peers_are_out_of_time(&mut self) -> bool {
+        self.exit_timer().is_some_and(ExitTimer::has_run_out_for_peers)
     }
 
     /// Waits until the guest has a message, or the traffic has ended. False if `limit` comes first.
     fn fill(&mut self, limit: Option<Instant>) -> bool {
-        while self.inbox.is_empty() && !self.stop.is_cancelled() {
+        if !self.await_room(STANDARD_OUTPUT, limit) {
+            return false;
+        }
+        while self.inbox.is_empty() && self.phase != Phase::Stopped {
             let began = Instant::now();
             if self.inbox.version < Version::Two && self.surroundings.needs_setup() {
                 self.warn_once(
@@ -122,29 +162,124 @@ impl Bridge {
             if let Err(error) = self.surroundings.files.collect(&mut self.inbox) {
                 self.warn_once(error.to_string());
             }
-            self.standard_input.take_if(|input| input.collect(&mut self.inbox));
-            if self.inbox.is_empty() && !self.can_bring_more() {
-                break;
+            if self.exit_timer().is_some() {
+                self.collect_while_stopping();
+            } else {
+                self.standard_input.take_if(|input| input.collect(&mut self.inbox));
+                if self.inbox.is_empty() && !self.can_bring_more() {
+                    break;
+                }
+                self.collect(began, limit);
             }
-
-            let now = self.read_clock();
-            let alarm = self.alarm.map(|alarm| Duration::from_nanos(alarm.0.saturating_sub(now.0)));
-            let ends = [limit, self.deadline].into_iter().flatten();
-            let spans = ends.map(|end| end.saturating_duration_since(began)).chain(alarm);
-            self.network.collect(spans.fold(PAUSE, Duration::min), &mut self.inbox);
-
-            if self.alarm.take_if(|alarm| *alarm <= now).is_some() {
-                self.inbox.notify(Notice::Alarm);
-            }
-            if self.inbox.is_empty() && self.deadline.is_some_and(|deadline| deadline <= began) {
-                self.inbox.notify(Notice::Timer);
-            }
-            self.inbox.announce_batch();
             if self.inbox.is_empty() && limit.is_some_and(|limit| limit <= began) {
-                return false;
+                return self.phase == Phase::Stopped;
             }
         }
         true
+    }
+
+    fn collect(&mut self, began: Instant, limit: Option<Instant>) {
+        let now = self.guest_clock();
+        let alarm = self.alarm.map(|alarm| Duration::from_nanos(alarm.0.saturating_sub(now.0)));
+        let ends = [limit, self.deadline].into_iter().flatten();
+        let spans = ends.map(|end| end.saturating_duration_since(began)).chain(alarm);
+        self.network.collect(spans.fold(PAUSE, Duration::min), &mut self.inbox);
+
+        if self.alarm.take_if(|alarm| *alarm <= now).is_some() {
+            self.inbox.notify(Notice::Alarm);
+        }
+        if self.inbox.is_empty() && self.deadline.is_some_and(|deadline| deadline <= began) {
+            self.inbox.notify(Notice::Timer);
+        }
+        if self.inbox.version == Version::Three
+            && let Some(lead) = self.clock.take_step()
+        {
+            self.inbox.notify_first(Notice::Clock(lead));
+        }
+        self.inbox.announce_batch();
+    }
+
+    /// The traffic ends once the guest waits for anything but room to send, or its time is up.
+    fn collect_while_stopping(&mut self) {
+        if self.inbox.version == Version::Three && self.phase == Phase::Serving {
+            self.inbox.notify(Notice::Stop);
+            self.phase = Phase::Stopping;
+        } else if self.phase == Phase::Serving
+            || self.exit_timer().is_some_and(ExitTimer::has_run_out_for_sending)
+        {
+            self.phase = Phase::Stopped;
+        } else if self.deadline.is_some() {
+            self.network.collect(Duration::ZERO, &mut self.inbox);
+            if self.inbox.is_empty() {
+                self.inbox.notify(Notice::Timer);
+            }
+        } else if self.network.is_sending() {
+            self.network.collect(PAUSE, &mut self.inbox);
+        } else {
+            self.phase = Phase::Stopped;
+        }
+    }
+
+    /// Waits until the guest may send on `channel`. False if `limit` comes first.
+    fn await_room(&mut self, channel: Channel, limit: Option<Instant>) -> bool {
+        while self.standard_output.has_unsent() || self.network.is_full(channel) {
+            let left = limit.map(|limit| limit.saturating_duration_since(Instant::now()));
+            let patience = left.map_or(PAUSE, |left| left.min(PAUSE));
+            if patience.is_zero() {
+                return false;
+            }
+            if self.standard_output.has_unsent() {
+                self.await_standard_output(patience);
+            } else if self.peers_are_out_of_time() {
+                self.network.give_up(channel, "the recorder was stopped", &mut self.inbox);
+            } else {
+                self.network.await_peer(channel, patience, &mut self.inbox);
+            }
+        }
+        true
+    }
+
+    fn await_standard_output(&mut self, patience: Duration) {
+        self.standard_output.flush(patience, &mut self.inbox);
+        self.network.flush();
+        if self.peers_are_out_of_time() && self.standard_output.has_unsent() {
+            self.standard_output.give_up(&mut self.inbox);
+            self.warn_once(
+                "nobody read what the guest printed last, so it is only recorded".into(),
+            );
+        }
+    }
+
+    /// A guest that gets no [`Notice::Stop`] takes the end of its traffic for a clean end of every
+    /// connection. What it makes of half a message must reach nobody.
+    fn is_misled(&self) -> bool {
+        self.phase == Phase::Stopped && matches!(self.inbox.version, Version::One | Version::Two)
+    }
+
+    /// Frees the ports, and passes the guest's last bytes on to the peers that take them.
+    fn close(&mut self) {
+        self.mention_last_output();
+        while let Some((unread, _)) = self.inbox.take(inbox::LONGEST_MESSAGE) {
+            self.network.abort(unread);
+        }
+        self.network.close_all();
+        self.await_room(STANDARD_OUTPUT, None);
+        while self.network.has_lingering() {
+            self.network.collect(PAUSE, &mut Inbox::default());
+            let patience = if self.peers_are_out_of_time() { Duration::ZERO } else { LAST_LINGER };
+            self.network.drop_lingering(patience);
+        }
+    }
+
+    /// A service that ends by itself, as with a bad configuration, has usually printed why.
+    fn mention_last_output(&mut self) {
+        let ended_unasked = self.network.is_listening() && !self.stop.is_cancelled();
+        if ended_unasked && !self.last_output.is_empty() {
+            let printed = String::from_utf8_lossy(self.last_output.make_contiguous());
+            let indent = |line: &str| format!("\n    {}", line.replace(char::is_control, " "));
+            let text = String::from_iter(printed.trim().lines().map(indent));
+            (self.warn)(&format!("the guest ended by itself, and last printed:{text}"));
+        }
     }
 
     fn can_bring_more(&self) -> bool {
@@ -171,8 +306,17 @@ impl Bridge {
             Request::Alarm(time) => self.alarm = Some(time),
             Request::Listen(port) => self.network.ports.listen(port),
             Request::Unlisten(port) => self.network.ports.unlisten(port),
-            Request::Connect { ticket, address } => self.dial(ticket, address),
+            Request::Connect { ticket, address, local } => self.dial(ticket, address, local),
+            Request::Option(channel, option) => self.network.set_option(channel, option),
             Request::Close(STANDARD_INPUT) => self.standard_input = None,
+            Request::Close(channel @ (STANDARD_OUTPUT | STANDARD_ERROR)) => {
+                self.standard_output.close(channel);
+            }
+            Request::Abort(channel) => self.network.abort(channel),
+            // As on Linux, a peer learns by a reset that not all of its bytes were read.
+            Request::Close(channel) if self.inbox.has_bytes_of(channel) => {
+                self.network.abort(channel);
+            }
             Request::Close(channel) => self.network.end_output(channel, Output::Closed),
             Request::Shutdown(channel) => self.network.end_output(channel, Output::ShutDown),
             Request::Pause(channel) => self.set_paused(channel, true),
@@ -187,7 +331,7 @@ impl Bridge {
 
     fn start(&mut self, version: Version) {
         self.inbox.version = version;
-        if version == Version::Two {
+        if version >= Version::Two {
             self.surroundings.send_setup(&mut self.inbox);
         }
         if !self.surroundings.stdio {
@@ -195,9 +339,13 @@ impl Bridge {
         }
     }
 
-    fn dial(&mut self, ticket: u32, wanted: SocketAddr) {
+    fn dial(&mut self, ticket: u32, wanted: SocketAddr, local: Option<SocketAddr>) {
+        if local.is_some_and(|local| PRIVILEGED_PORTS.contains(&local.port())) {
+            let reason = ErrorKind::AddrNotAvailable;
+            return self.inbox.notify(Notice::Failed { ticket, reason });
+        }
         if let Some(address) = self.surroundings.destination(wanted) {
-            return self.network.dial(ticket, address, &mut self.inbox);
+            return self.network.dial(ticket, address, local, &mut self.inbox);
         }
         self.inbox.notify(Notice::Failed { ticket, reason: ErrorKind::PermissionDenied });
         // A guest joins a connection to one of its own ports by itself.
@@ -218,7 +366,7 @@ impl Traffic for Bridge {
     fn receive(&mut self, _cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
         self.fill(None);
         self.deadline = None;
-        let time = self.read_clock();
+        let time = self.clock.event_time();
         let message = self.inbox.take(capacity as usize);
         Ok(message.map(|(channel, bytes)| Received { bytes, channel, time }))
     }
@@ -231,28 +379,41 @@ impl Traffic for Bridge {
         self.fill(Some(deadline))
     }
 
+    fn wait_to_send(&mut self, channel: Channel, deadline: Instant) -> bool {
+        self.await_room(channel, Some(deadline))
+    }
+
     fn send(&mut self, channel: Channel, bytes: &[u8]) {
+        self.await_room(channel, None);
         match channel {
             CONTROL_CHANNEL => {
                 let text = String::from_utf8_lossy(bytes);
                 text.lines().filter_map(Request::parse).for_each(|request| self.obey(request));
             }
             // The bytes are recorded whether or not anyone is left to read them.
-            STANDARD_OUTPUT if self.surroundings.stdio => {
-                _ = io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());
+            STANDARD_OUTPUT | STANDARD_ERROR if self.surroundings.stdio => {
+                self.standard_output.send(channel, bytes, &mut self.inbox);
             }
-            STANDARD_ERROR if self.surroundings.stdio => _ = io::stderr().write_all(bytes),
             STANDARD_OUTPUT | STANDARD_ERROR => {
                 let kept = &mut self.last_output;
                 kept.extend(&bytes[bytes.len().saturating_sub(LAST_OUTPUT_BYTES)..]);
                 kept.drain(..kept.len().saturating_sub(LAST_OUTPUT_BYTES));
+            }
+            _ if self.is_misled() => {
+                let reason = "the guest wrote to it after the stop, which needs a rebuilt guest";
+                self.network.give_up(channel, reason, &mut Inbox::default());
             }
             _ => self.network.send(channel, bytes, &mut self.inbox),
         }
     }
 
     fn real_time(&mut self) -> Option<Time> {
-        Some(self.read_clock())
+        Some(self.clock.event_time())
+    }
+
+    /// Only a guest that hears of the wall clock's steps can make the time of day from this.
+    fn steady_time(&mut self) -> Option<Time> {
+        (self.inbox.version == Version::Three).then(|| self.clock.steady())
     }
 
     fn real_random(&mut self) -> Option<u64> {
@@ -261,20 +422,22 @@ impl Traffic for Bridge {
 
     fn has_lost_patience(&mut self) -> bool {
         self.network.flush();
-        self.stop.is_cancelled()
-            && self.exit_timer.get_or_insert_with(ExitTimer::start).has_run_out()
+        self.standard_output.flush(Duration::ZERO, &mut self.inbox);
+        let has_run_out = self.exit_timer().is_some_and(ExitTimer::has_run_out);
+        if has_run_out {
+            self.network.abort_unfinished();
+        }
+        has_run_out
+    }
+
+    fn finish(&mut self) -> Result<(), TrafficError> {
+        self.close();
+        Ok(())
     }
 }
 
-/// A service that ends by itself, as with a bad configuration, has usually printed why.
 impl Drop for Bridge {
     fn drop(&mut self) {
-        let ended_unasked = self.network.is_listening() && !self.stop.is_cancelled();
-        if ended_unasked && !self.last_output.is_empty() {
-            let printed = String::from_utf8_lossy(self.last_output.make_contiguous());
-            let indent = |line: &str| format!("\n    {}", line.replace(char::is_control, " "));
-            let text = String::from_iter(printed.trim().lines().map(indent));
-            (self.warn)(&format!("the guest ended by itself, and last printed:{text}"));
-        }
+        self.close();
     }
 }

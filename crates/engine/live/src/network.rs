@@ -1,8 +1,10 @@
 //! The recorder's sockets, all served by the guest's own thread.
 
+mod slow_peers;
+
 use std::{
     collections::BTreeSet,
-    io::{self, ErrorKind, Read},
+    io::{self, ErrorKind},
     net::SocketAddr,
     time::{Duration, Instant},
 };
@@ -11,30 +13,31 @@ use contrail_machine::Channel;
 use contrail_recording::ARGUMENTS_CHANNEL;
 use mio::{
     Events, Interest, Poll, Token, Waker,
-    event::Event,
     net::{TcpListener, TcpStream},
 };
 use rustc_hash::FxHashMap;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    io::Errno,
+    net::{AddressFamily, SocketFlags, SocketType, sockopt},
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 
 use crate::{
     FIRST_CHANNEL, Listener, MOST_CONNECTIONS,
-    connection::{Connection, Output},
-    control::{Ends, Notice, Version},
+    connection::{Connection, Input, Origin, Output, reset_when_closed},
+    control::{Ends, Notice, SocketOption, Version},
     inbox::{Inbox, LONGEST_MESSAGE},
     ports::Ports,
 };
 
 /// How many bytes of one connection a guest should leave unacknowledged.
 pub(crate) const SEND_WINDOW: usize = 256 << 10;
-/// In place of [`MOST_CONNECTIONS`], for a guest that speaks version 2.
+/// In place of [`MOST_CONNECTIONS`], for a guest that speaks version 2 or later.
 const MOST_CONNECTIONS_OF_A_SERVICE: usize = 10_000;
 /// Connections leave this many descriptors free, since a recording ends if it cannot open a file.
 const RECORDER_DESCRIPTORS: usize = 256;
-/// How long a connection that the guest has closed is kept for a peer that takes nothing.
-const LINGER: Duration = Duration::from_secs(30);
-/// The same once the run has ended, when all peers together get at most [`LINGER`].
-const LAST_LINGER: Duration = Duration::from_secs(2);
+/// Clients are accepted only when the guest waits. Linux cuts this down to `net.core.somaxconn`.
+const BACKLOG: i32 = i32::MAX;
 /// These bound one batch of messages.
 const MOST_EVENTS: usize = 256;
 const MOST_ACCEPTS: usize = 64;
@@ -57,14 +60,21 @@ pub(crate) struct Network {
     /// The connections that the guest has closed, and whose last bytes are still to be sent.
     lingering: BTreeSet<Channel>,
     next_channel: Channel,
+    /// The guest may not have heard of the connections from this one on.
+    first_unannounced: Channel,
+    /// Once it is set, nothing more is accepted or read.
+    is_stopping: bool,
+    refused_clients: u64,
     buffer: Box<[u8]>,
+    warn: fn(&str),
 }
 
 impl Network {
-    pub(crate) fn new(given: Vec<Listener>) -> io::Result<Network> {
+    pub(crate) fn new(given: Vec<Listener>, warn: fn(&str)) -> io::Result<Network> {
         let (poll, mut ports, mut listeners) = (Poll::new()?, Ports::default(), Vec::new());
         for Listener { socket, guest_port } in given {
-            ports.add_listener(socket.local_addr()?.port(), guest_port);
+            ports.add_listener(socket.local_addr()?, guest_port);
+            rustix::net::listen(&socket, BACKLOG)?;
             socket.set_nonblocking(true)?;
             let mut socket = TcpListener::from_std(socket);
             poll.registry().register(&mut socket, ANY_LISTENER, Interest::READABLE)?;
@@ -80,7 +90,11 @@ impl Network {
             queue: Vec::new(),
             lingering: BTreeSet::new(),
             next_channel: FIRST_CHANNEL,
+            first_unannounced: FIRST_CHANNEL,
+            is_stopping: false,
+            refused_clients: 0,
             buffer: vec![0; LONGEST_MESSAGE].into(),
+            warn,
         })
     }
 
@@ -94,49 +108,69 @@ impl Network {
     }
 
     pub(crate) fn can_bring_more(&self) -> bool {
-        let is_alive = |one: &Connection| !one.input_has_ended || one.stuck_for().is_some();
+        let is_alive = |one: &Connection| !one.input_has_ended || one.has_unsent();
         self.is_listening() || !self.queue.is_empty() || self.connections.values().any(is_alive)
     }
 
     /// Waits up to `patience` for anything to happen. Each connection gives at most one message.
     pub(crate) fn collect(&mut self, patience: Duration, inbox: &mut Inbox) {
+        self.first_unannounced = self.next_channel;
+        self.ports.settle(Instant::now(), self.warn);
         self.accept_clients(inbox);
         let is_idle = self.queue.is_empty() && inbox.is_empty();
-        let mut events = Events::with_capacity(MOST_EVENTS);
-        // Only a signal makes it fail, and the caller comes back.
-        _ = self.poll.poll(&mut events, Some(if is_idle { patience } else { Duration::ZERO }));
-        events.iter().for_each(|event| self.note(event));
-
+        self.await_events(if is_idle { patience } else { Duration::ZERO });
         for channel in std::mem::take(&mut self.queue) {
-            if let Err(error) = self.serve(channel, inbox) {
-                self.fail(channel, error.kind(), inbox);
-            }
+            self.serve(channel, inbox);
         }
-        self.drop_lingering(LINGER);
+        self.drop_lingering(slow_peers::LINGER);
     }
 
     /// Bytes for a channel that is no open connection are dropped, which is no failure.
     pub(crate) fn send(&mut self, channel: Channel, bytes: &[u8], inbox: &mut Inbox) {
-        let has_company = self.connections.len() > 1;
         let Some(connection) = self.connections.get_mut(&channel) else { return };
-        match connection.send(bytes, has_company) {
-            Ok(()) => acknowledge(channel, connection, inbox),
-            Err(error) => self.fail(channel, error.kind(), inbox),
+        connection.send(bytes);
+        acknowledge(channel, connection, inbox);
+        if connection.failure.is_some() {
+            self.enqueue(channel);
         }
     }
 
-    /// Keeps replies moving while the guest computes. A failure shows again at the next event.
+    /// Keeps replies moving while the guest does not wait for traffic.
     pub(crate) fn flush(&mut self) {
-        let behind = self.connections.iter_mut().filter(|(_, one)| one.stuck_for().is_some());
-        let flushed = behind.filter_map(|(&channel, one)| one.flush().is_ok().then_some(channel));
-        // Their next turn acknowledges the bytes.
-        Vec::from_iter(flushed).into_iter().for_each(|channel| self.enqueue(channel));
+        let behind = self.connections.iter_mut().filter(|(_, one)| one.has_unsent());
+        let flushed = behind.map(|(&channel, one)| {
+            one.flush();
+            (channel, one.output)
+        });
+        for (channel, output) in Vec::from_iter(flushed) {
+            match output {
+                Output::Closed => self.end_output(channel, output),
+                // Its next turn tells the guest how it went.
+                Output::Open | Output::ShutDown => self.enqueue(channel),
+            }
+        }
     }
 
-    pub(crate) fn dial(&mut self, ticket: u32, address: SocketAddr, inbox: &mut Inbox) {
-        let dialled = self.check_room(inbox.version).and_then(|()| TcpStream::connect(address));
-        if let Err(error) = dialled.and_then(|socket| self.add(socket, Some(ticket))) {
+    pub(crate) fn dial(
+        &mut self,
+        ticket: u32,
+        peer: SocketAddr,
+        local: Option<SocketAddr>,
+        inbox: &mut Inbox,
+    ) {
+        let dialled = self.check_room(inbox.version).and_then(|()| match local {
+            Some(local) => connect_from(local, peer),
+            None => TcpStream::connect(peer),
+        });
+        let origin = Origin::Dialling { ticket };
+        if let Err(error) = dialled.and_then(|socket| self.add(socket, peer, origin)) {
             inbox.notify(Notice::Failed { ticket, reason: error.kind() });
+        }
+    }
+
+    pub(crate) fn set_option(&self, channel: Channel, option: SocketOption) {
+        if let Some(connection) = self.connections.get(&channel) {
+            connection.set_option(option);
         }
     }
 
@@ -151,23 +185,53 @@ impl Network {
     /// The bytes that the guest has sent still reach the peer.
     pub(crate) fn end_output(&mut self, channel: Channel, output: Output) {
         let Some(connection) = self.connections.get_mut(&channel) else { return };
-        connection.output = connection.output.max(output);
-        let is_done = connection.flush().is_err() || connection.stuck_for().is_none();
-        if output == Output::Closed && is_done {
-            self.connections.remove(&channel);
-        } else if output == Output::Closed {
-            connection.input_has_ended = true;
+        connection.end_output(output);
+        if output == Output::Closed && connection.has_unsent() {
             self.lingering.insert(channel);
+        } else if output == Output::Closed {
+            self.remove(channel);
         }
     }
 
-    fn note(&mut self, event: &Event) {
-        self.may_have_clients |= event.token() == ANY_LISTENER;
-        let channel = Channel(event.token().0 as u32);
-        if let Some(connection) = self.connections.get_mut(&channel) {
-            connection.has_hung_up |= event.is_read_closed() || event.is_error();
-            connection.may_have_input |= event.is_readable() || connection.has_hung_up;
-            self.enqueue(channel);
+    pub(crate) fn abort(&mut self, channel: Channel) {
+        if let Some(connection) = self.remove(channel) {
+            connection.reset();
+        }
+    }
+
+    /// Resets the connections on which the guest could have sent more.
+    pub(crate) fn abort_unfinished(&mut self) {
+        let unfinished = self.connections.extract_if(|_, one| one.output == Output::Open);
+        unfinished.for_each(|(_, connection)| connection.reset());
+    }
+
+    /// Frees the ports, and reads no more.
+    pub(crate) fn stop(&mut self) {
+        self.listeners.clear();
+        self.is_stopping = true;
+    }
+
+    pub(crate) fn close_all(&mut self) {
+        self.stop();
+        if let count @ 1.. = std::mem::take(&mut self.refused_clients) {
+            (self.warn)(&format!("clients that were reset for too many connections: {count}"));
+        }
+        for channel in Vec::from_iter(self.connections.keys().copied()) {
+            self.end_output(channel, Output::Closed);
+        }
+    }
+
+    fn await_events(&mut self, patience: Duration) {
+        let mut events = Events::with_capacity(MOST_EVENTS);
+        // Only a signal makes it fail, and the caller comes back.
+        _ = self.poll.poll(&mut events, Some(patience));
+        for event in &events {
+            self.may_have_clients |= event.token() == ANY_LISTENER;
+            let channel = Channel(event.token().0 as u32);
+            if let Some(connection) = self.connections.get_mut(&channel) {
+                connection.note(event);
+                self.enqueue(channel);
+            }
         }
     }
 
@@ -186,7 +250,7 @@ impl Network {
         }
         for index in 0..self.listeners.len() {
             let guest_port = match inbox.version {
-                Version::Two => self.ports.guest_port(index),
+                Version::Two | Version::Three => self.ports.guest_port(index),
                 Version::None | Version::One => Some(0),
             };
             let is_drained = guest_port.is_some_and(|guest_port| {
@@ -199,15 +263,20 @@ impl Network {
 
     fn accept(&mut self, listener: usize, guest_port: u16, inbox: &mut Inbox) -> io::Result<()> {
         let (socket, peer) = self.listeners[listener].accept()?;
-        self.check_room(inbox.version)?;
+        if let Err(error) = self.check_room(inbox.version) {
+            reset_when_closed(&socket);
+            self.refused_clients += 1;
+            return Err(error);
+        }
         let ends = Ends { peer, local: socket.local_addr()? };
-        inbox.notify(Notice::Open { channel: self.add(socket, None)?, ends, guest_port });
+        let channel = self.add(socket, peer, Origin::Accepted)?;
+        inbox.notify(Notice::Open { channel, ends, guest_port });
         Ok(())
     }
 
     fn check_room(&self, version: Version) -> io::Result<()> {
         let limit = match version {
-            Version::Two => MOST_CONNECTIONS_OF_A_SERVICE,
+            Version::Two | Version::Three => MOST_CONNECTIONS_OF_A_SERVICE,
             Version::None | Version::One => MOST_CONNECTIONS,
         };
         let has_room = self.connections.len() < limit.min(self.most_descriptors)
@@ -216,85 +285,98 @@ impl Network {
     }
 
     /// No channel is used twice.
-    fn add(&mut self, mut socket: TcpStream, ticket: Option<u32>) -> io::Result<Channel> {
+    fn add(
+        &mut self,
+        mut socket: TcpStream,
+        peer: SocketAddr,
+        origin: Origin,
+    ) -> io::Result<Channel> {
         let (channel, interest) = (self.next_channel, Interest::READABLE | Interest::WRITABLE);
         self.poll.registry().register(&mut socket, Token(channel.0 as usize), interest)?;
-        self.connections.insert(channel, Connection::new(socket, ticket));
+        self.connections.insert(channel, Connection::new(socket, peer, origin));
         self.next_channel.0 += 1;
         Ok(channel)
     }
 
-    fn serve(&mut self, channel: Channel, inbox: &mut Inbox) -> io::Result<()> {
-        let Some(connection) = self.connections.get_mut(&channel) else { return Ok(()) };
+    fn remove(&mut self, channel: Channel) -> Option<Connection> {
+        self.lingering.remove(&channel);
+        self.connections.remove(&channel)
+    }
+
+    fn serve(&mut self, channel: Channel, inbox: &mut Inbox) {
+        let Some(connection) = self.connections.get_mut(&channel) else { return };
         connection.is_queued = false;
-        if let Some(ticket) = connection.ticket {
-            let Some(ends) = connection.ends()? else { return Ok(()) };
-            connection.ticket = None;
-            inbox.notify(Notice::Connected { channel, ends, ticket });
+        if let Origin::Dialling { ticket } = connection.origin {
+            match connection.ends() {
+                Ok(Some(ends)) => inbox.notify(Notice::Connected { channel, ends, ticket }),
+                Ok(None) => return,
+                Err(error) => {
+                    inbox.notify(Notice::Failed { ticket, reason: error.kind() });
+                    return self.abort(channel);
+                }
+            }
+            connection.origin = Origin::Dialled;
         }
-        if connection.stuck_for().is_some() {
-            connection.flush()?;
+        connection.flush();
+        if connection.output == Output::Closed {
+            // As on Linux, a peer learns by a reset that nobody will read what it sends.
+            return match connection.has_input() {
+                true => self.abort(channel),
+                false => self.end_output(channel, Output::Closed),
+            };
         }
         acknowledge(channel, connection, inbox);
-        if !connection.wants_reading() {
-            return Ok(());
-        }
+        // Without the notice `broken`, a guest learns of a failure only after the last input.
+        connection.is_paused &= connection.failure.is_none() || inbox.version == Version::Three;
+        self.pass_input_on(channel, inbox);
+        self.report_failure(channel, inbox);
+    }
 
-        match connection.socket.read(&mut self.buffer) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                connection.may_have_input = false;
-            }
-            Err(error) => return Err(error),
-            // This guest is asking for more, so it has answered all that the client sent.
-            Ok(0) if inbox.version == Version::None => self.end_output(channel, Output::Closed),
-            Ok(0) => {
-                connection.input_has_ended = true;
-                inbox.notify(Notice::Eof(channel));
-            }
-            Ok(count) => {
-                inbox.push(channel, &self.buffer[..count]);
-                // A short read has emptied the socket, so a second call would be wasted.
-                connection.may_have_input = count == LONGEST_MESSAGE || connection.has_hung_up;
-                if connection.may_have_input {
+    fn pass_input_on(&mut self, channel: Channel, inbox: &mut Inbox) {
+        let is_wanted = |one: &&mut Connection| one.wants_reading() && !self.is_stopping;
+        let Some(connection) = self.connections.get_mut(&channel).filter(is_wanted) else { return };
+        match connection.read(&mut self.buffer) {
+            Some(Input::Bytes(bytes)) => {
+                inbox.push(channel, bytes);
+                if connection.wants_reading() {
                     self.enqueue(channel);
                 }
             }
-        }
-        Ok(())
-    }
-
-    fn fail(&mut self, channel: Channel, reason: ErrorKind, inbox: &mut Inbox) {
-        let ticket = self.connections.remove(&channel).and_then(|connection| connection.ticket);
-        inbox.notify(match ticket {
-            Some(ticket) => Notice::Failed { ticket, reason },
-            None => Notice::Reset(channel),
-        });
-    }
-
-    fn drop_lingering(&mut self, patience: Duration) {
-        self.lingering.retain(|channel| {
-            let stuck = self.connections.get(channel).and_then(Connection::stuck_for);
-            let stays = stuck.is_some_and(|stuck| stuck < patience);
-            if !stays {
-                self.connections.remove(channel);
+            // This guest is asking for more, so it has answered all that the client sent.
+            Some(Input::CleanEnd) if inbox.version == Version::None => {
+                self.end_output(channel, Output::Closed);
             }
-            stays
-        });
+            Some(Input::CleanEnd) => inbox.notify(Notice::Eof(channel)),
+            None => {}
+        }
+    }
+
+    /// The guest first gets all that the peer had sent, unless it has paused that.
+    fn report_failure(&mut self, channel: Channel, inbox: &mut Inbox) {
+        let Some(connection) = self.connections.get_mut(&channel) else { return };
+        let Some(failure) = connection.failure else { return };
+        if connection.input_has_ended || self.is_stopping {
+            self.abort(channel);
+            inbox.notify(match failure {
+                ErrorKind::TimedOut => Notice::TimedOut(channel),
+                _ => Notice::Reset(channel),
+            });
+        } else if connection.is_paused && !connection.guest_knows_of_failure {
+            connection.guest_knows_of_failure = true;
+            inbox.notify(Notice::Broken(channel));
+        }
     }
 }
 
-/// A guest's last replies reach the clients that read them.
-impl Drop for Network {
-    fn drop(&mut self) {
-        self.listeners.clear();
-        for channel in Vec::from_iter(self.connections.keys().copied()) {
-            self.end_output(channel, Output::Closed);
-        }
-        let began = Instant::now();
-        while !self.lingering.is_empty() && began.elapsed() < LINGER {
-            self.collect(crate::PAUSE, &mut Inbox::default());
-            self.drop_lingering(LAST_LINGER);
-        }
+fn connect_from(local: SocketAddr, peer: SocketAddr) -> io::Result<TcpStream> {
+    let family = if peer.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
+    sockopt::set_socket_reuseaddr(&socket, local.port() != 0)?;
+    rustix::net::bind(&socket, &local)?;
+    match rustix::net::connect(&socket, &peer) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(TcpStream::from_std(socket.into())),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -307,7 +389,7 @@ fn claim_descriptors() -> usize {
 }
 
 fn acknowledge(channel: Channel, connection: &mut Connection, inbox: &mut Inbox) {
-    if inbox.version == Version::Two && connection.unacknowledged >= SEND_WINDOW / 2 {
+    if inbox.version >= Version::Two && connection.unacknowledged >= SEND_WINDOW / 2 {
         inbox.notify(Notice::Sent(channel, std::mem::take(&mut connection.unacknowledged)));
     }
 }

@@ -10,6 +10,7 @@ use std::{
 };
 
 use mio::Waker;
+use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::{
     STANDARD_INPUT,
@@ -20,8 +21,8 @@ use crate::{
 #[derive(Debug)]
 pub(crate) struct StandardInput {
     pub(crate) is_paused: bool,
-    /// An empty message is the last.
-    messages: Receiver<Vec<u8>>,
+    /// An empty message is the last, and so is an error.
+    messages: Receiver<io::Result<Vec<u8>>>,
     /// A waker that is dropped takes its last event with it.
     _waker: Arc<Waker>,
 }
@@ -33,13 +34,19 @@ impl StandardInput {
         thread::Builder::new().name("stdin".into()).spawn(move || {
             let mut buffer = [0; LONGEST_MESSAGE];
             loop {
-                let count = match io::stdin().read(&mut buffer) {
+                let message = match io::stdin().read(&mut buffer) {
                     Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                    outcome => outcome.unwrap_or(0),
+                    // Another process has made it non-blocking.
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                        _ = poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None);
+                        continue;
+                    }
+                    outcome => outcome.map(|count| buffer[..count].to_vec()),
                 };
-                let is_wanted = sender.send(buffer[..count].to_vec()).is_ok();
+                let is_last = message.as_ref().map_or(true, Vec::is_empty);
+                let is_wanted = sender.send(message).is_ok();
                 _ = waker.wake();
-                if count == 0 || !is_wanted {
+                if is_last || !is_wanted {
                     return;
                 }
             }
@@ -53,10 +60,14 @@ impl StandardInput {
             return false;
         }
         let Ok(message) = self.messages.try_recv() else { return false };
-        match message.is_empty() {
-            true => inbox.notify(Notice::Eof(STANDARD_INPUT)),
-            false => inbox.push(STANDARD_INPUT, &message),
+        match message {
+            Ok(bytes) if bytes.is_empty() => inbox.notify(Notice::Eof(STANDARD_INPUT)),
+            Ok(bytes) => {
+                inbox.push(STANDARD_INPUT, &bytes);
+                return false;
+            }
+            Err(_) => inbox.notify(Notice::Reset(STANDARD_INPUT)),
         }
-        message.is_empty()
+        true
     }
 }

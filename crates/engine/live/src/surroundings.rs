@@ -24,7 +24,8 @@ pub struct Listener {
 /// A guest reaches nothing but these and its listeners.
 #[derive(Debug, Default)]
 pub struct Surroundings {
-    /// Whether channels 0, 1 and 2 are this process's standard input, output and error.
+    /// Whether channels 0, 1 and 2 are this process's standard input, output and error. If so, all
+    /// else that the process prints goes to its standard error.
     pub stdio: bool,
     /// The first is the program's name.
     pub arguments: Vec<OsString>,

@@ -1,7 +1,7 @@
 //! A guest that echoes, behind real sockets.
 
 use std::{
-    io::{Read, Write},
+    io::{ErrorKind, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     ops::ControlFlow,
     sync::Arc,
@@ -12,7 +12,7 @@ use std::{
 use contrail_live::{Bridge, FIRST_CHANNEL, Listener, MOST_CONNECTIONS, Surroundings};
 use contrail_machine::Cpu;
 use contrail_query::Selector;
-use contrail_recording::{Options, Recording, Side, Traffic, record};
+use contrail_recording::{CONTROL_CHANNEL, Options, Recording, Side, Traffic, record};
 use contrail_testkit::echo_elf;
 use object_store::memory::InMemory;
 use tokio_util::sync::CancellationToken;
@@ -76,8 +76,9 @@ fn a_client_that_never_reads_is_dropped_and_others_are_served() {
 fn connections_beyond_the_limit_are_closed() {
     record_while(|address| {
         let connect = |_| TcpStream::connect(address).unwrap();
-        let mut sockets: Vec<TcpStream> = (0..=MOST_CONNECTIONS).map(connect).collect();
-        assert_eq!(sockets.pop().unwrap().read(&mut [0]).unwrap(), 0);
+        let mut sockets: Vec<TcpStream> = (0..MOST_CONNECTIONS).map(connect).collect();
+        let refused = TcpStream::connect(address).and_then(|mut socket| socket.read(&mut [0]));
+        assert_eq!(refused.unwrap_err().kind(), ErrorKind::ConnectionReset);
         assert_eq!(converse(sockets.pop().unwrap(), b"last"), b"last");
     });
 }
@@ -106,4 +107,47 @@ fn a_stall_of_the_recorder_does_not_use_up_the_guests_time_to_exit() {
     bridge.has_lost_patience();
     thread::sleep(Duration::from_secs(2));
     assert!(!bridge.has_lost_patience() || began.elapsed() >= Duration::from_secs(10));
+}
+
+/// A bridge whose guest has greeted it so, and its first client.
+fn greeted(greeting: &str, stop: CancellationToken) -> (Bridge, TcpStream) {
+    let (mut bridge, address) = listening(stop);
+    bridge.send(CONTROL_CHANNEL, format!("{greeting}\nlisten 80\n").as_bytes());
+    let client = TcpStream::connect(address).unwrap();
+    bytes_before(&mut bridge, "open 100");
+    (bridge, client)
+}
+
+/// How many of the first client's bytes come before this notice.
+fn bytes_before(bridge: &mut Bridge, notice: &str) -> usize {
+    let mut count = 0;
+    loop {
+        let message = bridge.receive(&Cpu::default(), 1 << 14).unwrap().unwrap();
+        match message.channel {
+            FIRST_CHANNEL => count += message.bytes.len(),
+            _ if message.bytes.starts_with(notice.as_bytes()) => return count,
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_paused_connection_that_is_reset_is_broken_at_once_and_keeps_its_input() {
+    let (mut bridge, mut client) = greeted("start 3", CancellationToken::new());
+    bridge.send(CONTROL_CHANNEL, b"pause 100\n");
+    client.write_all(&[7; 30_000]).unwrap();
+    rustix::net::sockopt::set_socket_linger(client, Some(Duration::ZERO)).unwrap();
+    assert_eq!(bytes_before(&mut bridge, "broken 100"), 0);
+    bridge.send(CONTROL_CHANNEL, b"resume 100\n");
+    assert_eq!(bytes_before(&mut bridge, "reset 100"), 30_000);
+}
+
+#[test]
+fn what_an_older_guest_sends_after_the_stop_reaches_nobody() {
+    let stop = CancellationToken::new();
+    let (mut bridge, mut client) = greeted("start 2", stop.clone());
+    stop.cancel();
+    while bridge.receive(&Cpu::default(), 99).unwrap().is_some() {}
+    bridge.send(FIRST_CHANNEL, b"stored");
+    assert_eq!(client.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }

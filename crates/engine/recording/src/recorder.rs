@@ -349,6 +349,7 @@ impl Recorder<'_> {
                 Ok(None) => self.overdue(),
                 Err(Interruption::Due(chore)) => Some(chore),
                 Err(Interruption::Stopped(reason)) => return Err(reason),
+                Err(Interruption::OutOfPatience) => return self.stop(),
             };
             self.world.check_room()?;
             let instructions = self.machine.cpu.instructions;

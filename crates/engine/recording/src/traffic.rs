@@ -32,6 +32,12 @@ pub trait Traffic {
         true
     }
 
+    /// A slow peer may keep a `send` waiting. This waits in its place, and returns false if it would
+    /// still wait at `deadline`.
+    fn wait_to_send(&mut self, _channel: Channel, _deadline: std::time::Instant) -> bool {
+        true
+    }
+
     /// The guest sent these bytes.
     fn send(&mut self, _channel: Channel, _bytes: &[u8]) {}
 
@@ -40,12 +46,17 @@ pub trait Traffic {
         None
     }
 
+    /// What the guest's clock reads, if that ignores steps of the clock that events go by.
+    fn steady_time(&mut self) -> Option<Time> {
+        None
+    }
+
     /// Live traffic has randomness. Otherwise every run draws the same values.
     fn real_random(&mut self) -> Option<u64> {
         None
     }
 
-    /// Asked many times a second while the guest computes. Yes ends the run with a fault.
+    /// Asked many times a second while the guest computes or sends. Yes ends the run with a fault.
     fn has_lost_patience(&mut self) -> bool {
         false
     }

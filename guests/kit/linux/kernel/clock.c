@@ -1,66 +1,67 @@
-/* Reads the clock sparingly. Each reading is an input of the recording, and a server asks the time
- * several times for each request.
- *
- * The first call after a wait reads the clock, and so do a few more calls in each second. Other
- * calls get the last reading again, until so many have that the program may be waiting for it to
- * change. */
+/* The clocks. A guest cannot tell how long it has computed, so an earlier reading is no guide to
+ * the time. Each of the program's readings, and each timeout, thus costs an input of the recording.
+ */
 #include "clock.h"
 
 #include "threads.h"
+#include "traffic.h"
 
-enum { SPARE_READINGS_EACH_SECOND = 16, FEWEST_REUSES = 256, MOST_REUSES = 8192 };
-
-static int64_t reading, next_second;
-static struct timespec split_reading;
-static bool is_valid;
-static unsigned spare_readings, reuses, reuse_limit;
-
-static void read_clock(void) {
-    reading = contrail_clock();
-    split_reading = timespec_of(reading);
-    is_valid = true;
-    reuses = 0;
-    if (reading >= next_second) {
-        next_second = reading + SECOND;
-        spare_readings = SPARE_READINGS_EACH_SECOND;
-    }
-}
-
-static __attribute__((noinline)) void renew_reading(void) {
-    if (!is_valid) {
-        reuse_limit = FEWEST_REUSES;
-        read_clock();
-    } else if (spare_readings > 0) {
-        spare_readings--;
-        read_clock();
-    } else {
-        int64_t before = reading;
-        read_clock();
-        if (reading - before > MILLISECOND) reuse_limit = FEWEST_REUSES;
-        else if (reuse_limit < MOST_REUSES) reuse_limit *= 2;
-    }
-}
+static int64_t reading, wall_lead, cpu_start;
+static bool is_recent;
 
 int64_t clock_now(void) {
-    if (!is_valid || spare_readings > 0 || ++reuses > reuse_limit) renew_reading();
+    if (traffic_is_live) clock_invalidate();
+    return clock_recent();
+}
+
+int64_t clock_recent(void) {
+    if (!is_recent) reading = contrail_clock();
+    is_recent = true;
     return reading;
 }
 
 void clock_invalidate(void) {
-    is_valid = false;
+    is_recent = false;
+}
+
+int64_t clock_wall(void) {
+    return clock_now() + wall_lead;
+}
+
+void clock_set_wall_lead(int64_t lead) {
+    timers_follow_wall(lead - wall_lead);
+    wall_lead = lead;
+}
+
+bool clock_is_wall(clockid_t clock) {
+    return clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE ||
+           clock == CLOCK_REALTIME_ALARM || clock == CLOCK_TAI;
+}
+
+static bool is_cpu(clockid_t clock) {
+    return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
 }
 
 /* A guest cannot tell computing from waiting, so this counts both, from its first call. */
 int64_t clock_cpu_time(void) {
-    static int64_t first;
     int64_t now = clock_now();
-    if (first == 0) first = now;
-    return now - first;
+    if (cpu_start == 0) cpu_start = now;
+    return now - cpu_start;
+}
+
+static int64_t later_by(int64_t time, int64_t span) {
+    int64_t sum;
+    return __builtin_add_overflow(time, span, &sum) ? NEVER : sum;
 }
 
 int64_t clock_after(int64_t span) {
-    int64_t deadline;
-    return span == NEVER || __builtin_add_overflow(clock_now(), span, &deadline) ? NEVER : deadline;
+    return span == NEVER ? NEVER : later_by(clock_now(), span);
+}
+
+int64_t clock_at(clockid_t clock, int64_t time) {
+    if (time == NEVER) return NEVER;
+    if (is_cpu(clock)) return clock_after(time - clock_cpu_time());
+    return clock_is_wall(clock) ? later_by(time, -wall_lead) : time;
 }
 
 bool timespec_is_valid(const struct timespec *time) {
@@ -76,12 +77,8 @@ struct timespec timespec_of(int64_t nanoseconds) {
 }
 
 SYSCALL(clock_gettime64, clockid_t clock, struct timespec *time) {
-    if (clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID) {
-        *time = timespec_of(clock_cpu_time());
-    } else {
-        clock_now();
-        *time = split_reading;
-    }
+    if (is_cpu(clock)) *time = timespec_of(clock_cpu_time());
+    else *time = timespec_of(clock_is_wall(clock) ? clock_wall() : clock_now());
     return 0;
 }
 
@@ -90,13 +87,16 @@ SYSCALL(clock_getres_time64, UNUSED clockid_t clock, struct timespec *resolution
     return 0;
 }
 
-SYSCALL(clock_nanosleep_time64, UNUSED clockid_t clock, int flags, const struct timespec *time,
+SYSCALL(clock_nanosleep_time64, clockid_t clock, int flags, const struct timespec *time,
         struct timespec *left) {
     if (!timespec_is_valid(time)) return -EINVAL;
-    clock_invalidate();
     bool is_absolute = flags & TIMER_ABSTIME;
-    int64_t deadline = is_absolute ? nanoseconds_of(time) : clock_after(nanoseconds_of(time));
-    if (thread_wait(NULL, deadline) == -ETIMEDOUT) return 0;
+    int64_t value = nanoseconds_of(time);
+    int64_t deadline = is_absolute ? clock_at(clock, value) : clock_after(value);
+    current_thread->timeout.follows_wall = is_absolute && clock_is_wall(clock);
+    long result = thread_wait(NULL, deadline);
+    current_thread->timeout.follows_wall = false;
+    if (result == -ETIMEDOUT) return 0;
     int64_t now = clock_now();
     if (left && !is_absolute) *left = timespec_of(MAX(deadline - now, 0));
     return -EINTR;

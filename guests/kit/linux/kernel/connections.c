@@ -39,8 +39,29 @@ bool listener_is_ready(const struct stream *listener) {
     return first_unaccepted(listener);
 }
 
+bool address_is_taken(const struct stream *socket, const struct endpoint *wanted) {
+    for (struct stream *each = listeners; each; each = each->next) {
+        bool overlaps = endpoint_is_any(wanted) || endpoint_is_any(&each->local) ||
+                        IN6_ARE_ADDR_EQUAL(&wanted->address, &each->local.address);
+        bool is_shared = socket_option(socket, SOL_SOCKET, SO_REUSEPORT) &&
+                         socket_option(each, SOL_SOCKET, SO_REUSEPORT);
+        if (each->family == socket->family && each->local.port == wanted->port && overlaps &&
+            !is_shared)
+            return true;
+    }
+    return false;
+}
+
+void connections_mention_unaccepted(void) {
+    struct stream *client = unaccepted;
+    while (client && (client->channel == NO_CHANNEL || client->output_has_ended))
+        client = client->next;
+    if (client) stream_set_paused(client, true);
+}
+
 static struct stream *offer(struct endpoint remote, struct endpoint local) {
     struct stream *connection = socket_new(AF_INET, SOCK_STREAM);
+    connection->origin = UNACCEPTED;
     connection->remote = remote;
     connection->local = local;
     append(&unaccepted, connection);
@@ -53,10 +74,22 @@ void connection_arrived(uint32_t channel, struct endpoint remote, struct endpoin
     if (!stream_on_channel(channel)) stream_attach(offer(remote, local), channel);
 }
 
+static void reset_clients_of(uint16_t port) {
+    for (struct stream **link = &unaccepted, *client; (client = *link);) {
+        if (client->local.port == port) {
+            *link = client->next;
+            file_release(&client->file);
+        } else {
+            link = &client->next;
+        }
+    }
+}
+
 void socket_withdraw(struct stream *socket) {
     if (socket->state == LISTENING) {
         UNLINK(listeners, socket, next);
         traffic_request("unlisten %u\n", socket->local.port);
+        if (!listener_on(socket->local.port, socket->family)) reset_clients_of(socket->local.port);
     } else if (socket->state == CONNECTING) {
         UNLINK(dialling, socket, next);
     } else {
@@ -71,6 +104,7 @@ SYSCALL(listen, int fd) {
     if (socket->state == LISTENING) return 0;
     if (socket->state != UNCONNECTED || socket->family == AF_UNIX) return -EINVAL;
     if (socket->type != SOCK_STREAM) return -EOPNOTSUPP;
+    if (address_is_taken(socket, &socket->bound)) return -EADDRINUSE;
     socket_choose_port(socket);
     socket->state = LISTENING;
     append(&listeners, socket);
@@ -87,7 +121,7 @@ static long await_connection(struct stream *listener) {
             thread_note_busy();
             return -EAGAIN;
         }
-        long result = thread_wait(&listener->file, deadline);
+        long result = thread_wait_restartably(&listener->file, deadline);
         if (result < 0) return result == -ETIMEDOUT ? -EAGAIN : result;
     }
     return 0;
@@ -101,7 +135,10 @@ SYSCALL(accept4, int fd, struct sockaddr *address, socklen_t *length, int flags)
     if (result == 0) {
         struct stream *connection = first_unaccepted(listener);
         UNLINK(unaccepted, connection, next);
+        connection->origin = ACCEPTED;
         connection->family = listener->family;
+        socket_inherit_options(connection, listener);
+        unread_want(connection, 1);
         connection->local.port = listener->local.port;
         connection->file.flags |= flags & SOCK_NONBLOCK;
         endpoint_write(&connection->remote, connection->family, address, length);
@@ -131,6 +168,7 @@ void connection_established(uint32_t ticket, uint32_t channel, struct endpoint l
     }
     socket->local = local;
     stream_attach(socket, channel);
+    socket_send_options(socket);
     file_changed(&socket->file);
 }
 
@@ -149,24 +187,53 @@ void connection_failed(uint32_t ticket, int error) {
     file_changed(&socket->file);
 }
 
+static void request_connection(const struct stream *socket) {
+    char to[INET6_ADDRSTRLEN], from[INET6_ADDRSTRLEN];
+    endpoint_print_address(&socket->remote, to);
+    if (endpoint_is_any(&socket->bound) && !socket->bound.port) {
+        traffic_request("connect %u %s %u\n", socket->ticket, to, socket->remote.port);
+        return;
+    }
+    if (!endpoint_is_any(&socket->bound)) endpoint_print_address(&socket->bound, from);
+    else strcpy(from, endpoint_family(&socket->remote) == AF_INET ? "0.0.0.0" : "::");
+    traffic_request("connect %u %s %u %s %u\n", socket->ticket, to, socket->remote.port, from,
+                    socket->bound.port);
+}
+
 static void dial(struct stream *socket) {
     static uint32_t last_ticket;
-    char address[INET6_ADDRSTRLEN];
-    endpoint_print_address(&socket->remote, address);
     socket->state = CONNECTING;
+    socket->owes_outcome = true;
     socket->ticket = ++last_ticket;
     append(&dialling, socket);
-    traffic_request("connect %u %s %u\n", socket->ticket, address, socket->remote.port);
+    request_connection(socket);
     if (!traffic_can_dial()) connection_failed(socket->ticket, ENETUNREACH);
+}
+
+/* Gives `unfinished` if the call may wait no longer. */
+static long await_outcome(struct stream *socket, int unfinished) {
+    long result = socket->file.flags & O_NONBLOCK ? -ETIMEDOUT : 0;
+    int64_t deadline = result ? NEVER : deadline_of_timeout(socket->file.write_timeout);
+    socket->file.references++;
+    while (socket->state == CONNECTING && result == 0)
+        result = thread_wait_restartably(&socket->file, deadline);
+    if (socket->state != CONNECTING) {
+        socket->owes_outcome = false;
+        result = socket->state == CONNECTED ? 0 : stream_take_error(socket) ?: -ECONNABORTED;
+    } else if (result == -ETIMEDOUT) {
+        result = -unfinished;
+    }
+    file_release(&socket->file);
+    return result;
 }
 
 SYSCALL(connect, int fd, const struct sockaddr *address, socklen_t length) {
     struct stream *socket;
     TRY(socket_of(fd, &socket));
     if (socket->family == AF_UNIX) return -ENOENT;
-    if (socket->state == CONNECTING) return -EALREADY;
+    if (socket->owes_outcome && (socket->state != UNCONNECTED || socket->error))
+        return await_outcome(socket, EALREADY);
     if (socket->state != UNCONNECTED) return -EISCONN;
-    if (socket->error) return stream_take_error(socket, 0);
     TRY(endpoint_read(&socket->remote, socket->family, address, length));
     if (socket->type == SOCK_DGRAM) {
         /* By this answer, getaddrinfo puts 0.0.0.0 before ::, as it does on Linux. */
@@ -175,11 +242,5 @@ SYSCALL(connect, int fd, const struct sockaddr *address, socklen_t length) {
         return 0;
     }
     dial(socket);
-    if (socket->state == CONNECTING && socket->file.flags & O_NONBLOCK) return -EINPROGRESS;
-    long result = 0;
-    socket->file.references++;
-    while (socket->state == CONNECTING && result == 0) result = thread_wait(&socket->file, NEVER);
-    result = stream_take_error(socket, -result);
-    file_release(&socket->file);
-    return result;
+    return await_outcome(socket, EINPROGRESS);
 }

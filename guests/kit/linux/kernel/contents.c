@@ -1,4 +1,6 @@
 /* The bytes of files and devices. */
+#include <sys/random.h>
+
 #include "clock.h"
 #include "files.h"
 #include "traffic.h"
@@ -19,11 +21,17 @@ long node_read(struct node *node, void *bytes, size_t capacity, int64_t offset) 
     return length;
 }
 
+SYSCALL(getrandom, void *bytes, size_t length, unsigned flags) {
+    if (flags & ~(GRND_NONBLOCK | GRND_RANDOM | GRND_INSECURE)) return -EINVAL;
+    contrail_random(bytes, length);
+    return length;
+}
+
 /* Makes the file at least `size` bytes long. The new bytes before `zeros_end` are zeros. */
 static long extend(struct node *node, int64_t size, int64_t zeros_end) {
     struct buffer *contents = &node->contents;
     if (size > LARGEST_FILE) return -EFBIG;
-    node->modified = clock_now();
+    node->modified = clock_wall();
     if (size <= contents->end) return 0;
     if (!buffer_reserve(contents, size - contents->end)) return -ENOSPC;
     if (zeros_end > contents->end)

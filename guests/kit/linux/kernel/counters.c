@@ -17,6 +17,7 @@ struct event_file {
 struct timer_file {
     struct file file;
     struct timer timer;
+    clockid_t clock;
 };
 
 static long take_count(uint64_t *count, uint64_t taken, void *bytes, size_t capacity) {
@@ -94,15 +95,20 @@ static struct timer *timer_of(int fd) {
                                                          : NULL;
 }
 
-SYSCALL(timerfd_create, UNUSED clockid_t clock, int flags) {
+SYSCALL(timerfd_create, clockid_t clock, int flags) {
     struct timer_file *file = file_new(sizeof *file, &timer_operations, flags & TFD_NONBLOCK);
+    file->clock = clock;
     file->timer.on_expiry = announce_expiry;
     return descriptor_open(&file->file, flags);
 }
 
 SYSCALL(timerfd_settime64, int fd, int flags, const struct itimerspec *setting,
         struct itimerspec *old) {
-    return timer_of(fd) ? timer_set(timer_of(fd), flags & TFD_TIMER_ABSTIME, setting, old) : -EBADF;
+    struct timer *timer = timer_of(fd);
+    if (!timer) return -EBADF;
+    if (flags & TFD_TIMER_CANCEL_ON_SET) return unsupported("TFD_TIMER_CANCEL_ON_SET", EINVAL);
+    clockid_t clock = CONTAINER_OF(timer, struct timer_file, timer)->clock;
+    return timer_set(timer, clock, flags & TFD_TIMER_ABSTIME, setting, old);
 }
 
 SYSCALL(timerfd_gettime64, int fd, struct itimerspec *setting) {

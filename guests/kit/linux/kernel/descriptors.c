@@ -8,6 +8,7 @@
 
 enum { CHANGEABLE_FLAGS = O_APPEND | O_NONBLOCK };
 
+int descriptor_limit = MOST_DESCRIPTORS;
 static struct file *files[MOST_DESCRIPTORS];
 /* A guest cannot exec, so this is only remembered. */
 static bool closes_on_exec[MOST_DESCRIPTORS];
@@ -42,7 +43,7 @@ static long open_from(int least, struct file *file, int flags) {
     while (file_of(lowest_free)) lowest_free++;
     int fd = MAX(least, lowest_free);
     while (file_of(fd)) fd++;
-    if (fd >= MOST_DESCRIPTORS) {
+    if (fd >= descriptor_limit) {
         file_release(file);
         return -EMFILE;
     }
@@ -80,7 +81,7 @@ SYSCALL(dup, int fd) {
 
 SYSCALL(dup3, int fd, int copy, int flags) {
     if (fd == copy) return -EINVAL;
-    if (!file_of(fd) || (unsigned)copy >= MOST_DESCRIPTORS) return -EBADF;
+    if (!file_of(fd) || copy < 0 || copy >= descriptor_limit) return -EBADF;
     descriptor_close(copy);
     return duplicate(fd, copy, flags);
 }
@@ -94,7 +95,10 @@ SYSCALL(fcntl64, int fd, int command, long argument) {
     case F_GETFD: return closes_on_exec[fd];
     case F_SETFD: closes_on_exec[fd] = argument & FD_CLOEXEC; return 0;
     case F_GETFL: return file->flags;
-    case F_SETFL: file->flags = (file->flags & O_ACCMODE) | (argument & CHANGEABLE_FLAGS); return 0;
+    case F_SETFL:
+        if (argument & O_ASYNC) return unsupported("O_ASYNC", EINVAL);
+        file->flags = (file->flags & O_ACCMODE) | (argument & CHANGEABLE_FLAGS);
+        return 0;
     /* There is no other process to hold a lock. */
     case F_GETLK: ((struct flock *)argument)->l_type = F_UNLCK; return 0;
     case F_SETLK:
@@ -113,9 +117,13 @@ SYSCALL(ioctl, int fd, int request, int *argument) {
     case FIOCLEX:
     case FIONCLEX: closes_on_exec[fd] = request == FIOCLEX; return 0;
     case FIONREAD:
-        if (!stream_of(file)) return -ENOTTY;
+        if (!stream_of(file)) return unsupported("FIONREAD of a file", ENOTTY);
         *argument = buffer_length(&stream_of(file)->unread);
         return 0;
-    default: return -ENOTTY;
+    /* By these a program asks whether it has a terminal. */
+    case TCGETS:
+    case TIOCGPGRP:
+    case TIOCGWINSZ: return -ENOTTY;
+    default: return unsupported("this request of ioctl", ENOTTY);
     }
 }

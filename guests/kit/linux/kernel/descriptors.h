@@ -33,6 +33,8 @@ struct file_operations {
 };
 
 /* descriptors.c */
+/* New descriptors are below this. */
+extern int descriptor_limit;
 /* A new file of `size` bytes, to which the caller has one reference. */
 void *file_new(size_t size, const struct file_operations *operations, int flags);
 void file_release(struct file *file);

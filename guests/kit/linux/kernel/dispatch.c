@@ -21,23 +21,6 @@ static const struct {
 #include "call_names.h"
 };
 
-/* Whether Linux makes the call again after a handler with SA_RESTART. */
-static bool is_restartable(long number) {
-    switch (number) {
-    case SYS_read:
-    case SYS_readv:
-    case SYS_recvfrom:
-    case SYS_recvmsg:
-    case SYS_write:
-    case SYS_writev:
-    case SYS_sendto:
-    case SYS_sendmsg:
-    case SYS_accept:
-    case SYS_accept4: return true;
-    default: return false;
-    }
-}
-
 long __kit_syscall(long number, long a, long b, long c, long d, long e, long f) {
     if ((size_t)number >= sizeof calls / sizeof *calls || !calls[number].name)
         return unsupported("a call that Linux does not have", ENOSYS);
@@ -45,10 +28,9 @@ long __kit_syscall(long number, long a, long b, long c, long d, long e, long f) 
     __kit_tick();
     for (;;) {
         long result = calls[number].handle(a, b, c, d, e, f);
-        if (!signals_due(current_thread)) return result;
-        bool is_endless_futex_wait = number == SYS_futex_time64 && !d;
-        bool restarts = signals_deliver() && (is_restartable(number) || is_endless_futex_wait);
-        if (result != -EINTR || !restarts) return result;
+        bool restarts = signals_due(current_thread) && signals_deliver();
+        if (result != -ERESTART) return result;
+        if (!restarts) return -EINTR;
     }
 }
 

@@ -30,6 +30,11 @@ bool endpoint_is_loopback(const struct endpoint *endpoint) {
     return endpoint->address.s6_addr[IPV4_OFFSET] == IN_LOOPBACKNET;
 }
 
+bool endpoint_is_any(const struct endpoint *endpoint) {
+    return IN6_IS_ADDR_UNSPECIFIED(&endpoint->address) ||
+           IN6_ARE_ADDR_EQUAL(&endpoint->address, &any_ipv4);
+}
+
 long endpoint_read(struct endpoint *endpoint, int family, const struct sockaddr *from,
                    socklen_t length) {
     if (family == AF_INET && length >= sizeof(struct sockaddr_in)) {

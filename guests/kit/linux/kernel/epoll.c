@@ -99,6 +99,7 @@ SYSCALL(epoll_ctl, int epoll_fd, int operation, int fd, const struct epoll_event
     struct file *file = file_of(fd);
     if (!epoll || !file) return -EBADF;
     if (epoll->file.operations != &operations || file == &epoll->file) return -EINVAL;
+    if (operation < EPOLL_CTL_ADD || operation > EPOLL_CTL_MOD) return -EINVAL;
     struct watch *watch = file->watches;
     while (watch && (watch->epoll != epoll || watch->fd != fd)) watch = watch->next_of_file;
 

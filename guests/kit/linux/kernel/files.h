@@ -33,6 +33,9 @@ struct node {
     struct buffer contents;
     /* 0 until it is first written to. */
     uint32_t output_channel;
+    /* How many open files hold its `flock`, and whether that is LOCK_SH or LOCK_EX. */
+    unsigned lock_holders;
+    int lock_kind;
 
     /* The rest is for a file of the host, until it has been fetched. */
     enum { PRESENT, ON_HOST, FETCHING, UNREADABLE } presence;

@@ -2,7 +2,8 @@
  *
  * It is ordinary code that is linked into the program, so it is recorded, replayed and tainted like
  * the rest. It never uses the program's malloc, and takes no locks: a thread runs until it waits. A
- * function that can fail gives a negative errno, as in Linux. */
+ * function that can fail gives a negative errno, as in Linux. -ERESTART stands for an EINTR after
+ * which a handler with SA_RESTART has the call made again. */
 #pragma once
 
 #include <contrail.h>
@@ -42,6 +43,9 @@
 
 /* Tells the recorder, once for each `name`, what the program tried. Gives `-error`. */
 long unsupported(const char *name, int error);
+
+/* Ends the connections as Linux would, and then the run. */
+_Noreturn void exit_process(int code);
 
 /* Says why on standard error, and ends the run with a fault. */
 _Noreturn void panic(const char *message);

@@ -4,21 +4,22 @@
 #include "files.h"
 #include "memory.h"
 
-/* A bit for each page that was mapped from a file, which MADV_DONTNEED must not clear. */
-static uint8_t file_pages[MEMORY_END / PAGE_BYTES / 8];
-static bool has_file_pages;
+/* A bit for each page that is shared or was mapped from a file, which MADV_DONTNEED must not clear.
+ */
+static uint8_t kept_pages[MEMORY_END / PAGE_BYTES / 8];
+static bool has_kept_pages;
 
-static bool is_file_page(const char *address) {
+static bool is_kept_page(const char *address) {
     size_t page = (uintptr_t)address / PAGE_BYTES;
-    return file_pages[page / 8] >> page % 8 & 1;
+    return kept_pages[page / 8] >> page % 8 & 1;
 }
 
-static void set_file_pages(const char *pages, size_t size, bool is_file) {
-    has_file_pages |= is_file;
-    if (!has_file_pages) return;
+static void set_kept_pages(const char *pages, size_t size, bool is_kept) {
+    has_kept_pages |= is_kept;
+    if (!has_kept_pages) return;
     for (size_t offset = 0; offset < size; offset += PAGE_BYTES) {
         size_t page = (uintptr_t)(pages + offset) / PAGE_BYTES;
-        if (is_file_page(pages + offset) != is_file) file_pages[page / 8] ^= 1 << page % 8;
+        if (is_kept_page(pages + offset) != is_kept) kept_pages[page / 8] ^= 1 << page % 8;
     }
 }
 
@@ -40,7 +41,7 @@ SYSCALL(mmap2, char *pages, size_t length, int protection, int flags, int fd, ui
     }
     if (flags & MAP_FIXED_NOREPLACE && !pages_are_free(pages, size)) return -EEXIST;
     if (is_fixed ? !pages_claim(pages, size) : !(pages = pages_allocate(size))) return -ENOMEM;
-    set_file_pages(pages, size, is_file);
+    set_kept_pages(pages, size, is_file || flags & MAP_SHARED);
     if (is_file) node_read(node, pages, size, (int64_t)first_page * PAGE_BYTES);
     return (long)pages;
 }
@@ -65,15 +66,16 @@ SYSCALL(mremap, char *pages, size_t old_length, size_t new_length, int flags) {
         memcpy(moved, pages, old_size);
         pages_free(pages, old_size);
     }
-    set_file_pages(moved, new_size, is_file_page(pages));
+    set_kept_pages(moved, new_size, is_kept_page(pages));
     return (long)moved;
 }
 
 SYSCALL(madvise, char *pages, size_t length, int advice) {
     if (!is_aligned(pages)) return -EINVAL;
+    if (advice == MADV_REMOVE) return unsupported("MADV_REMOVE", EOPNOTSUPP);
     if (advice != MADV_DONTNEED) return 0;
     for (char *page = pages; page < pages + length; page += PAGE_BYTES)
-        if (!is_file_page(page)) memset(page, 0, PAGE_BYTES);
+        if (!is_kept_page(page)) memset(page, 0, PAGE_BYTES);
     return 0;
 }
 

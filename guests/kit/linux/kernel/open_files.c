@@ -1,14 +1,17 @@
 /* Descriptors of files and folders. */
 #include <dirent.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "descriptors.h"
 #include "files.h"
+#include "threads.h"
 
 struct open_file {
     struct file file;
     struct node *node;
     int64_t offset;
+    bool holds_lock;
 };
 
 static long read_file(struct file *file, void *bytes, size_t capacity, UNUSED int flags) {
@@ -30,7 +33,14 @@ static unsigned poll_file(UNUSED struct file *file) {
     return POLLIN | POLLOUT;
 }
 
+static void unlock(struct open_file *open) {
+    if (open->holds_lock && --open->node->lock_holders == 0)
+        threads_wake(&open->node->lock_holders, INT_MAX);
+    open->holds_lock = false;
+}
+
 static void close_file(struct file *file) {
+    unlock((struct open_file *)file);
     node_release(((struct open_file *)file)->node);
     object_free(file, sizeof(struct open_file));
 }
@@ -162,6 +172,32 @@ SYSCALL(fallocate, int fd, int mode, int64_t offset, int64_t length) {
     TRY(open_file_of(fd, O_RDONLY, &open));
     if (mode) return unsupported("fallocate with a mode", EOPNOTSUPP);
     return node_resize(open->node, MAX(offset + length, open->node->contents.end));
+}
+
+static long lock(struct open_file *open, int kind, bool may_wait) {
+    struct node *node = open->node;
+    /* As on Linux, a lock that changes its kind is first given up. */
+    for (unlock(open); node->lock_holders && (kind == LOCK_EX || node->lock_kind == LOCK_EX);
+         unlock(open))
+        TRY(may_wait ? thread_wait_restartably(&node->lock_holders, NEVER) : -EAGAIN);
+    open->holds_lock = true;
+    node->lock_holders++;
+    node->lock_kind = kind;
+    return 0;
+}
+
+SYSCALL(flock, int fd, int operation) {
+    int kind = operation & ~LOCK_NB;
+    if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
+    struct open_file *open;
+    long result = open_file_of(fd, ANY_ACCESS, &open);
+    /* What has no name cannot be opened twice, so nobody else can want its lock. */
+    if (result < 0) return result == -ESPIPE ? 0 : result;
+    open->file.references++;
+    if (kind == LOCK_UN) unlock(open);
+    else result = lock(open, kind, !(operation & LOCK_NB));
+    file_release(&open->file);
+    return result;
 }
 
 /* Entries that are being listed into a program's buffer. */

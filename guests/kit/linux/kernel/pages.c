@@ -1,4 +1,7 @@
-/* Hands out the pages between the program's data and its first stack. */
+/* Hands out the pages between the program's data and its first stack.
+ *
+ * A size may come from an input. The ranges hold only untainted copies, since every later address
+ * is made from them. */
 #include "memory.h"
 
 enum { MOST_RANGES = 1 << 16 };
@@ -50,7 +53,7 @@ void pages_start(void) {
 }
 
 bool pages_claim(void *pages, size_t size) {
-    uintptr_t start = (uintptr_t)pages, end = start + size;
+    uintptr_t start = __kit_untainted((uintptr_t)pages), end = start + __kit_untainted(size);
     if (!is_in_bounds(start, size)) return false;
     for (size_t index = first_after(start);
          index < range_count && free_ranges[index].start < end;) {
@@ -80,7 +83,8 @@ bool pages_are_free(void *pages, size_t size) {
 }
 
 void pages_free(void *pages, size_t size) {
-    struct range freed = {(uintptr_t)pages, (uintptr_t)pages + size};
+    uintptr_t start = __kit_untainted((uintptr_t)pages);
+    struct range freed = {start, start + __kit_untainted(size)};
     if (size == 0 || !is_in_bounds(freed.start, size)) return;
     size_t index = first_after(freed.start - 1);
     while (index < range_count && free_ranges[index].start <= freed.end) {

@@ -18,7 +18,7 @@ struct node *node_create(const struct location *location, enum node_kind kind,
                          unsigned permissions) {
     struct node *node = tree_create(location, kind);
     node->permissions = permissions & PERMISSION_BITS & ~creation_mask;
-    node->modified = clock_now();
+    node->modified = clock_wall();
     return node;
 }
 
@@ -147,10 +147,23 @@ SYSCALL(fchmod, int fd, unsigned permissions) {
     return __kit_call_fchmodat(fd, NULL, permissions);
 }
 
+SYSCALL(fchownat, int base, const char *path, int user, int group) {
+    enum { UNCHANGED = -1 };
+    struct node *node;
+    TRY(node_at(base, path, &node));
+    bool is_own =
+        (user == USER_ID || user == UNCHANGED) && (group == USER_ID || group == UNCHANGED);
+    return is_own ? 0 : unsupported("chown to another user", EPERM);
+}
+
+SYSCALL(fchown, int fd, int user, int group) {
+    return __kit_call_fchownat(fd, NULL, user, group);
+}
+
 SYSCALL(utimensat_time64, int base, const char *path, const struct timespec times[2]) {
     struct node *node;
     TRY(node_at(base, path, &node));
-    if (!times || times[1].tv_nsec == UTIME_NOW) node->modified = clock_now();
+    if (!times || times[1].tv_nsec == UTIME_NOW) node->modified = clock_wall();
     else if (times[1].tv_nsec != UTIME_OMIT) node->modified = nanoseconds_of(&times[1]);
     return 0;
 }

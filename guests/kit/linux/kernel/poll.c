@@ -23,7 +23,7 @@ static int count_ready(struct pollfd *entries, size_t count) {
     return ready;
 }
 
-SYSCALL(ppoll_time64, struct pollfd *entries, size_t count, const struct timespec *timeout,
+SYSCALL(ppoll_time64, struct pollfd *entries, size_t count, struct timespec *timeout,
         const uint64_t *mask) {
     if (!timespec_is_valid(timeout)) return -EINVAL;
     thread_note_busy();
@@ -34,13 +34,17 @@ SYSCALL(ppoll_time64, struct pollfd *entries, size_t count, const struct timespe
         return count_ready(entries, count);
     }
     int64_t deadline = clock_after(nanoseconds_of(timeout));
-    for (long result = 0; !ready && result != -ETIMEDOUT; ready = count_ready(entries, count)) {
+    long result = 0;
+    for (; !ready && result == 0; ready = count_ready(entries, count)) {
         waiting_threads++;
         result = wait_with_mask(&waiting_threads, deadline, mask);
         waiting_threads--;
-        if (result == -EINTR) return result;
     }
-    return ready;
+    if (deadline != NEVER) {
+        int64_t left = result == -ETIMEDOUT ? 0 : deadline - clock_recent();
+        *timeout = timespec_of(MAX(left, 0));
+    }
+    return result == -EINTR ? result : ready;
 }
 
 enum { SET_COUNT = 3 };
@@ -63,7 +67,7 @@ static long keep_ready(fd_set *const sets[], const struct pollfd *entries, size_
 }
 
 SYSCALL(pselect6_time64, int limit, fd_set *readers, fd_set *writers, fd_set *urgent,
-        const struct timespec *timeout, const uint64_t *const *mask) {
+        struct timespec *timeout, const uint64_t *const *mask) {
     if ((unsigned)limit > MOST_DESCRIPTORS) return -EINVAL;
     fd_set *const sets[SET_COUNT] = {readers, writers, urgent};
     struct pollfd *entries = object_new(limit * sizeof *entries);

@@ -1,4 +1,5 @@
 /* What a program learns of its surroundings: one process of one ordinary user, on one processor. */
+#include <signal.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
@@ -26,18 +27,11 @@ ALWAYS(getgid, USER_ID)
 ALWAYS(getegid, USER_ID)
 ALWAYS(getgroups, 0)
 ALWAYS(setgroups, -EPERM)
-/* Linux gives 20 less the niceness. */
-ALWAYS(getpriority, 20)
 /* Threads do not come this way. */
 ALWAYS(clone, unsupported("fork", ENOSYS))
 
 /* These have nothing to do where there is no disk, paging, protection or other process. */
 ALWAYS(fadvise64_64, 0)
-ALWAYS(fchown, 0)
-ALWAYS(fchownat, 0)
-ALWAYS(fdatasync, 0)
-ALWAYS(flock, 0)
-ALWAYS(fsync, 0)
 ALWAYS(membarrier, 0)
 ALWAYS(mlock, 0)
 ALWAYS(mlockall, 0)
@@ -47,13 +41,39 @@ ALWAYS(munlock, 0)
 ALWAYS(munlockall, 0)
 ALWAYS(sched_setaffinity, 0)
 ALWAYS(set_robust_list, 0)
-ALWAYS(setpriority, 0)
-ALWAYS(sigaltstack, 0)
 ALWAYS(sync, 0)
 ALWAYS(sync_file_range, 0)
 
 SYSCALL(exit_group, int code) {
-    machine_exit(code);
+    exit_process(code);
+}
+
+SYSCALL(fsync, int fd) {
+    return file_of(fd) ? 0 : -EBADF;
+}
+
+SYSCALL(fdatasync, int fd) {
+    return __kit_call_fsync(fd);
+}
+
+/* It is only remembered, since no fault reaches a handler. */
+SYSCALL(sigaltstack, const stack_t *stack, stack_t *old) {
+    static stack_t current = {.ss_flags = SS_DISABLE};
+    stack_t before = current;
+    if (stack) current = *stack;
+    if (old) *old = before;
+    return 0;
+}
+
+static int niceness;
+
+SYSCALL(getpriority, void) {
+    return NZERO - niceness;
+}
+
+SYSCALL(setpriority, UNUSED int which, UNUSED int who, int wanted) {
+    niceness = MAX(-NZERO, MIN(wanted, NZERO - 1));
+    return 0;
 }
 
 SYSCALL(setuid, int user) {
@@ -88,7 +108,7 @@ SYSCALL(sched_getaffinity, UNUSED int thread, size_t size, uint32_t *processors)
     return sizeof *processors;
 }
 
-/* A new limit is remembered, and not enforced. */
+/* A new limit is remembered. Only that of descriptors is enforced. */
 SYSCALL(prlimit64, UNUSED int process, unsigned resource, const struct rlimit *limit,
         struct rlimit *old) {
     static struct rlimit limits[RLIM_NLIMITS] = {
@@ -102,6 +122,7 @@ SYSCALL(prlimit64, UNUSED int process, unsigned resource, const struct rlimit *l
     if (limit) {
         limits[resource] = *limit;
         is_set[resource] = true;
+        descriptor_limit = MIN(limits[RLIMIT_NOFILE].rlim_cur, MOST_DESCRIPTORS);
     }
     return 0;
 }

@@ -12,6 +12,7 @@ struct signal_timer {
         union sigval value;
         int signal, method, thread_id;
     } notification;
+    clockid_t clock;
 };
 
 /* Linux's `struct itimerval` for 32 bits. */
@@ -25,23 +26,23 @@ static void notify(struct timer *timer) {
     struct notification *how = &CONTAINER_OF(timer, struct signal_timer, timer)->notification;
     struct thread *thread = how->method == SIGEV_THREAD_ID ? thread_find(how->thread_id) : NULL;
     if (how->method == SIGEV_SIGNAL || thread)
-        signal_send(thread, how->signal, (struct signal_cause){SI_TIMER, how->value});
+        signal_send(thread, how->signal, (struct signal_cause){SI_TIMER, how->value, timer});
 }
 
 static struct signal_timer created[MOST_TIMERS];
-static struct signal_timer alarm_timer = {{.on_expiry = notify},
-                                          {.signal = SIGALRM, .method = SIGEV_SIGNAL}};
+static struct signal_timer alarm_timer = {
+    {.on_expiry = notify}, {.signal = SIGALRM, .method = SIGEV_SIGNAL}, CLOCK_MONOTONIC};
 
 static struct timer *timer_of(unsigned id) {
     return id < MOST_TIMERS && created[id].timer.on_expiry ? &created[id].timer : NULL;
 }
 
-SYSCALL(timer_create, UNUSED clockid_t clock, const struct notification *how, int *id) {
+SYSCALL(timer_create, clockid_t clock, const struct notification *how, int *id) {
     if (how && how->method != SIGEV_NONE && !signal_is_valid(how->signal)) return -EINVAL;
     for (*id = 0; *id < MOST_TIMERS; ++*id) {
         if (timer_of(*id)) continue;
-        created[*id] =
-            (struct signal_timer){{.on_expiry = notify}, how ? *how : alarm_timer.notification};
+        created[*id] = (struct signal_timer){
+            {.on_expiry = notify}, how ? *how : alarm_timer.notification, clock};
         return 0;
     }
     return -EAGAIN;
@@ -49,7 +50,8 @@ SYSCALL(timer_create, UNUSED clockid_t clock, const struct notification *how, in
 
 SYSCALL(timer_settime64, int id, int flags, const struct itimerspec *setting,
         struct itimerspec *old) {
-    return timer_of(id) ? timer_set(timer_of(id), flags & TIMER_ABSTIME, setting, old) : -EINVAL;
+    if (!timer_of(id)) return -EINVAL;
+    return timer_set(timer_of(id), created[id].clock, flags & TIMER_ABSTIME, setting, old);
 }
 
 SYSCALL(timer_gettime64, int id, struct itimerspec *setting) {
@@ -79,7 +81,7 @@ SYSCALL(setitimer, int which, const struct short_setting *setting, struct short_
     if (old) *old = (struct short_setting){shortened(wide.it_interval), shortened(wide.it_value)};
     if (!setting) return 0;
     wide = (struct itimerspec){widened(setting->interval), widened(setting->value)};
-    return timer_set(&alarm_timer.timer, false, &wide, NULL);
+    return timer_set(&alarm_timer.timer, alarm_timer.clock, false, &wide, NULL);
 }
 
 SYSCALL(getitimer, int which, struct short_setting *setting) {

@@ -1,5 +1,6 @@
 #include "signals.h"
 
+#include "memory.h"
 #include "traffic.h"
 
 #define BIT(signal) (1ULL << ((signal)-1))
@@ -8,6 +9,7 @@
     (BIT(SIGABRT) | BIT(SIGBUS) | BIT(SIGFPE) | BIT(SIGILL) | BIT(SIGSEGV) | BIT(SIGTRAP))
 /* musl's pthread_cancel sends this, and the call that it interrupts must fail. */
 enum { SIGNAL_CANCEL = 33 };
+enum { FIRST_REAL_TIME_SIGNAL = 32, ANY_THREAD = 0 };
 
 /* As musl passes it. */
 struct action {
@@ -21,7 +23,12 @@ struct action {
 
 uint64_t process_signals;
 static struct action actions[_NSIG];
-static struct signal_cause causes[_NSIG];
+/* Every signal that is pending, oldest first. The sets of bits say the same in short. */
+static struct pending {
+    int signal, thread_id;
+    struct signal_cause cause;
+    struct pending *next;
+} * queue;
 
 static bool is_ignored(int signal) {
     void (*handler)(int) = actions[signal].handler;
@@ -44,10 +51,27 @@ static struct thread *recipient_of(int signal) {
     return NULL;
 }
 
+/* The link to the next such signal, or the queue's end. */
+static struct pending **find_pending(struct pending **link, int signal, int thread_id) {
+    while (*link && ((*link)->signal != signal || (*link)->thread_id != thread_id))
+        link = &(*link)->next;
+    return link;
+}
+
+/* Only a real-time signal can be pending more than once, and only once for each timer. */
+static void enqueue(int signal, int thread_id, struct signal_cause cause) {
+    struct pending **link = find_pending(&queue, signal, thread_id);
+    for (; *link; link = find_pending(&(*link)->next, signal, thread_id))
+        if (signal < FIRST_REAL_TIME_SIGNAL || (cause.timer && cause.timer == (*link)->cause.timer))
+            return;
+    *link = object_new(sizeof **link);
+    **link = (struct pending){signal, thread_id, cause, NULL};
+}
+
 void signal_send(struct thread *thread, int signal, struct signal_cause cause) {
     if (!thread) thread = recipient_of(signal);
     if (thread && !(thread->blocked_signals & BIT(signal)) && is_ignored(signal)) return;
-    causes[signal] = cause;
+    enqueue(signal, thread ? thread->id : ANY_THREAD, cause);
     *(thread ? &thread->pending_signals : &process_signals) |= BIT(signal);
     if (thread && accepts(thread, signal)) thread_end_wait(thread, -EINTR);
 }
@@ -61,11 +85,15 @@ bool signal_is_wanted(int signal) {
 /* Takes the lowest of `signals`, all of which are pending. */
 static siginfo_t take(uint64_t signals) {
     int signal = __builtin_ctzll(signals) + 1;
-    if (current_thread->pending_signals & BIT(signal))
-        current_thread->pending_signals &= ~BIT(signal);
-    else process_signals &= ~BIT(signal);
-    siginfo_t information = {.si_signo = signal, .si_code = causes[signal].code};
-    information.si_value = causes[signal].value;
+    bool is_own = current_thread->pending_signals & BIT(signal);
+    int thread_id = is_own ? current_thread->id : ANY_THREAD;
+    struct pending **link = find_pending(&queue, signal, thread_id), *taken = *link;
+    *link = taken->next;
+    if (!*find_pending(link, signal, thread_id))
+        *(is_own ? &current_thread->pending_signals : &process_signals) &= ~BIT(signal);
+    siginfo_t information = {.si_signo = signal, .si_code = taken->cause.code};
+    information.si_value = taken->cause.value;
+    object_free(taken, sizeof *taken);
     return information;
 }
 
@@ -75,7 +103,7 @@ static void run_handler(siginfo_t *information) {
     if (action.handler == SIG_DFL) {
         /* A fault shows where the program crashed. */
         if (BIT(signal) & CRASHES) machine_fault();
-        machine_exit(128 + signal);
+        exit_process(128 + signal);
     }
     if (action.flags & SA_RESETHAND) actions[signal].handler = SIG_DFL;
     uint64_t *blocked = &current_thread->blocked_signals;

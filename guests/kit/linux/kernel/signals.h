@@ -9,6 +9,8 @@
 struct signal_cause {
     int code;
     union sigval value;
+    /* NULL unless a timer sent it. */
+    const struct timer *timer;
 };
 
 /* Those that wait for any thread to unblock them. */

@@ -1,14 +1,11 @@
-/* Making sockets, their options, and their ways to read and write.
+/* Making sockets, and their ways to read and write.
  *
  * A UDP socket can be made and connected, since getaddrinfo does that to learn which families of
  * addresses work. It carries nothing. */
-#include <sys/time.h>
-
-#include "clock.h"
 #include "streams.h"
 #include "traffic.h"
 
-enum { FIRST_CHOSEN_PORT = 32768, CHOSEN_PORT_COUNT = 28000, REPORTED_BUFFER_BYTES = 256 << 10 };
+enum { FIRST_CHOSEN_PORT = 32768, CHOSEN_PORT_COUNT = 28000 };
 enum { TYPE_FLAGS = SOCK_NONBLOCK | SOCK_CLOEXEC };
 
 long socket_of(int fd, struct stream **socket) {
@@ -51,7 +48,10 @@ SYSCALL(bind, int fd, const struct sockaddr *address, socklen_t length) {
     if (socket->family == AF_UNIX) return unsupported("bind of a Unix socket", EOPNOTSUPP);
     if (socket->type == SOCK_DGRAM) return unsupported("UDP", EOPNOTSUPP);
     if (socket->state != UNCONNECTED || socket->local.port) return -EINVAL;
-    TRY(endpoint_read(&socket->local, socket->family, address, length));
+    struct endpoint wanted;
+    TRY(endpoint_read(&wanted, socket->family, address, length));
+    if (address_is_taken(socket, &wanted)) return -EADDRINUSE;
+    socket->local = socket->bound = wanted;
     socket_choose_port(socket);
     return 0;
 }
@@ -59,6 +59,7 @@ SYSCALL(bind, int fd, const struct sockaddr *address, socklen_t length) {
 SYSCALL(shutdown, int fd, int how) {
     struct stream *socket;
     TRY(socket_of(fd, &socket));
+    if ((unsigned)how > SHUT_RDWR) return -EINVAL;
     if (socket->state == UNCONNECTED) return -ENOTCONN;
     socket_withdraw(socket);
     if (how != SHUT_WR) socket->input_has_ended = true;
@@ -83,53 +84,6 @@ SYSCALL(getpeername, int fd, struct sockaddr *address, socklen_t *length) {
     TRY(socket_of(fd, &socket));
     if (socket->state != CONNECTED) return -ENOTCONN;
     endpoint_write(&socket->remote, socket->family, address, length);
-    return 0;
-}
-
-/* NULL unless the option is a timeout. */
-static int64_t *timeout_of(struct stream *socket, int level, int name) {
-    if (level != SOL_SOCKET) return NULL;
-    if (name == SO_RCVTIMEO) return &socket->file.read_timeout;
-    return name == SO_SNDTIMEO ? &socket->file.write_timeout : NULL;
-}
-
-/* Options that only tune a socket are accepted, and change nothing. */
-SYSCALL(setsockopt, int fd, int level, int name, const struct timeval *value, socklen_t length) {
-    struct stream *socket;
-    TRY(socket_of(fd, &socket));
-    int64_t *timeout = timeout_of(socket, level, name);
-    if (!timeout) return 0;
-    if (length < sizeof *value) return -EINVAL;
-    *timeout = nanoseconds_of(
-        &(struct timespec){.tv_sec = value->tv_sec, .tv_nsec = value->tv_usec * MICROSECOND});
-    return 0;
-}
-
-static int take_option(struct stream *socket, int name) {
-    int error = socket->error;
-    switch (name) {
-    case SO_ERROR: socket->error = 0; return error;
-    case SO_TYPE: return socket->type;
-    case SO_DOMAIN: return socket->family;
-    case SO_ACCEPTCONN: return socket->state == LISTENING;
-    case SO_RCVBUF:
-    case SO_SNDBUF: return REPORTED_BUFFER_BYTES;
-    default: return 0;
-    }
-}
-
-SYSCALL(getsockopt, int fd, int level, int name, void *value, socklen_t *length) {
-    struct stream *socket;
-    TRY(socket_of(fd, &socket));
-    int64_t *timeout = timeout_of(socket, level, name);
-    memset(value, 0, *length);
-    if (timeout) {
-        struct timeval time = {*timeout / SECOND, *timeout % SECOND / MICROSECOND};
-        memcpy(value, &time, *length = MIN(*length, sizeof time));
-    } else if (level == SOL_SOCKET) {
-        int number = take_option(socket, name);
-        memcpy(value, &number, *length = MIN(*length, sizeof number));
-    }
     return 0;
 }
 

@@ -6,20 +6,15 @@
 enum {
     BUCKET_COUNT = 4096,
     PIPE_BYTES = 64 << 10,
-    /* A channel is paused above the first count of unread bytes, and resumed below the second. */
-    PAUSE_ABOVE = 256 << 10,
-    RESUME_BELOW = 64 << 10,
+    /* A program that writes this often with no wait is made to look whether its peer has gone. */
+    MOST_UNCHECKED_WRITES = 16,
+    /* Standard output seldom loses its reader, and each look adds events to the recording. */
+    MOST_UNCHECKED_PRINTS = 1024,
 };
 
 size_t send_window;
 /* The streams that have a channel. */
 static struct stream *buckets[BUCKET_COUNT];
-
-static void set_paused(struct stream *stream, bool is_paused) {
-    if (stream->is_paused == is_paused || stream->channel == NO_CHANNEL) return;
-    stream->is_paused = is_paused;
-    traffic_request("%s %u\n", is_paused ? "pause" : "resume", stream->channel);
-}
 
 /* How many bytes the next write may take. A stream that is not full takes a whole window, so that
  * few replies are split. */
@@ -29,39 +24,69 @@ static size_t room_of(const struct stream *stream) {
     return stream->unacknowledged < send_window ? send_window : 0;
 }
 
-long stream_take_error(struct stream *stream, int otherwise) {
-    int error = stream->error ? stream->error : otherwise;
+long stream_take_error(struct stream *stream) {
+    int error = stream->error;
     stream->error = 0;
     return -error;
 }
 
+/* The error stays until a call returns it, which one that has moved some bytes does not. */
+static long error_or(const struct stream *stream, int otherwise) {
+    return stream->error ? -stream->error : -otherwise;
+}
+
+long stream_peek(struct stream *stream, void *bytes, size_t capacity, int flags, size_t skipped) {
+    if (stream->state == CONNECTING || stream->type == SOCK_DGRAM) return -EAGAIN;
+    if (stream->state != CONNECTED) return error_or(stream, ENOTCONN);
+    if (flags & MSG_PEEK) unread_want(stream, skipped + capacity);
+    size_t unread = buffer_length(&stream->unread);
+    if (unread <= skipped) {
+        if (!stream->input_has_ended) return -EAGAIN;
+        return stream->error == EPIPE ? 0 : -stream->error;
+    }
+    size_t length = MIN(capacity, unread - skipped);
+    bool discards = flags & MSG_TRUNC && stream->family != AF_UNIX;
+    if (!discards) memcpy(bytes, stream->unread.bytes + stream->unread.start + skipped, length);
+    return length;
+}
+
 static long read_stream(struct file *file, void *bytes, size_t capacity, int flags) {
     struct stream *stream = (struct stream *)file;
-    if (stream->state == CONNECTING || stream->type == SOCK_DGRAM) return -EAGAIN;
-    if (stream->state != CONNECTED) return stream_take_error(stream, ENOTCONN);
-    size_t unread = buffer_length(&stream->unread), length = MIN(capacity, unread);
-    if (unread == 0) return stream->input_has_ended ? 0 : -EAGAIN;
-    memcpy(bytes, stream->unread.bytes + stream->unread.start, length);
-    if (flags & MSG_PEEK) return length;
-    stream->unread.start += length;
-    if (length == unread && stream->unread.capacity > PAGE_BYTES) buffer_free(&stream->unread);
-    if (unread - length < RESUME_BELOW) set_paused(stream, false);
-    if (stream->peer && unread >= PIPE_BYTES) file_changed(&stream->peer->file);
+    long length = stream_peek(stream, bytes, capacity, flags, 0);
+    if (length <= 0) return length;
+    bool was_full = stream->peer && room_of(stream->peer) == 0;
+    unread_take(stream, length);
+    if (was_full) file_changed(&stream->peer->file);
     return length;
+}
+
+/* If the only thread waited for a client, that client could stall all the others for good. So the
+ * recorder gets every byte, and does the waiting. It drops a client that keeps others waiting. */
+static bool ignores_window(const struct stream *stream, int flags) {
+    return stream->origin == ACCEPTED && stream->channel != NO_CHANNEL && thread_count == 1 &&
+           !(flags & MSG_DONTWAIT) && !stream->file.write_timeout;
+}
+
+static bool is_due_for_a_look(struct stream *stream) {
+    if (stream->intakes != traffic_intakes) stream->unchecked_writes = 0;
+    stream->intakes = traffic_intakes;
+    unsigned most = stream->family ? MOST_UNCHECKED_WRITES : MOST_UNCHECKED_PRINTS;
+    return stream->channel != NO_CHANNEL && ++stream->unchecked_writes > most;
 }
 
 static long write_stream(struct file *file, const void *bytes, size_t length, int flags) {
     struct stream *stream = (struct stream *)file;
     if (stream->type == SOCK_DGRAM) return unsupported("UDP", ENETUNREACH);
     if (stream->state == CONNECTING) return -EAGAIN;
-    if (stream->state != CONNECTED || stream->output_has_ended)
-        return stream_take_error(stream, EPIPE);
-    /* If the only thread waited here, one client could stall all the others for good. So the
-     * recorder gets every byte, and drops a client that falls too far behind. */
-    bool would_stall =
-        !stream->peer && thread_count == 1 && !(flags & MSG_DONTWAIT) && !file->write_timeout;
-    size_t room = would_stall ? SIZE_MAX : room_of(stream);
+    bool may_stall = ignores_window(stream, flags) && room_of(stream) == 0;
+    if (may_stall || is_due_for_a_look(stream)) traffic_poll_if_live();
+    if (may_stall) connections_mention_unaccepted();
+
+    stream->is_held_back = true;
+    if (stream->state != CONNECTED || stream->output_has_ended) return error_or(stream, EPIPE);
+    size_t room = ignores_window(stream, flags) ? SIZE_MAX : room_of(stream);
     if (room == 0) return -EAGAIN;
+    stream->is_held_back = length > room;
     length = MIN(length, room);
     if (stream->peer) {
         stream_deliver(stream->peer, bytes, length);
@@ -72,10 +97,19 @@ static long write_stream(struct file *file, const void *bytes, size_t length, in
     return length;
 }
 
+enum { READABLE = POLLIN | POLLRDNORM, WRITABLE = POLLOUT | POLLWRNORM };
+
+static unsigned poll_pipe(const struct stream *pipe) {
+    if ((pipe->file.flags & O_ACCMODE) == O_RDONLY)
+        return (buffer_length(&pipe->unread) > 0 ? READABLE : 0) |
+               (pipe->input_has_ended ? POLLHUP : 0);
+    return (room_of(pipe) > 0 ? WRITABLE : 0) | (pipe->output_has_ended ? POLLERR : 0);
+}
+
 static unsigned poll_stream(struct file *file) {
-    enum { READABLE = POLLIN | POLLRDNORM, WRITABLE = POLLOUT | POLLWRNORM };
     struct stream *stream = (struct stream *)file;
     if (stream->type == SOCK_DGRAM) return WRITABLE;
+    if (!stream->family && stream->channel == NO_CHANNEL) return poll_pipe(stream);
     switch (stream->state) {
     case UNCONNECTED: return WRITABLE | POLLHUP | (stream->error ? READABLE | POLLERR : 0);
     case LISTENING: return listener_is_ready(stream) ? READABLE : 0;
@@ -83,10 +117,29 @@ static unsigned poll_stream(struct file *file) {
     case CONNECTED: break;
     }
     unsigned events = buffer_length(&stream->unread) > 0 ? READABLE : 0;
-    if (stream->input_has_ended) events |= READABLE | POLLRDHUP;
+    if (stream->input_has_ended) events |= READABLE | POLLRDHUP | (stream->error ? POLLERR : 0);
     if (stream->output_has_ended || room_of(stream) > 0) events |= WRITABLE;
     if (stream->input_has_ended && stream->output_has_ended) events |= POLLHUP;
     return (file->flags & O_ACCMODE) == O_RDONLY ? events & ~WRITABLE : events;
+}
+
+/* Linux resets a connection in all of these cases but the last, in which the recorder's stop has
+ * cut a reply short. */
+static bool ends_in_a_reset(const struct stream *stream) {
+    const struct linger *linger = &stream->options.linger;
+    bool is_asked_for = linger->l_onoff && linger->l_linger == 0 && stream->family != AF_UNIX;
+    return stream->family &&
+           (is_asked_for || buffer_length(&stream->unread) > 0 || stream->origin == UNACCEPTED ||
+            (traffic_is_stopping && stream->is_held_back));
+}
+
+static void abort_if_due(struct stream *stream) {
+    if (ends_in_a_reset(stream)) traffic_request("abort %u\n", stream->channel);
+}
+
+void exit_process(int code) {
+    streams_for_each_channel(abort_if_due);
+    machine_exit(code);
 }
 
 static void close_stream(struct file *file) {
@@ -94,14 +147,16 @@ static void close_stream(struct file *file) {
     socket_withdraw(stream);
     if (stream->channel != NO_CHANNEL) {
         UNLINK(buckets[stream->channel % BUCKET_COUNT], stream, next_in_bucket);
+        abort_if_due(stream);
         traffic_request("close %u\n", stream->channel);
     }
     if (stream->peer) {
         stream->peer->peer = NULL;
+        if (ends_in_a_reset(stream)) stream_fail(stream->peer, ECONNRESET);
         stream->peer->output_has_ended = true;
         stream_end_input(stream->peer);
     }
-    buffer_free(&stream->unread);
+    unread_free(stream);
     object_free(stream, sizeof *stream);
 }
 
@@ -151,8 +206,11 @@ long streams_open_pair(struct stream *one, struct stream *other, int fds[2], int
 
 void stream_deliver(struct stream *stream, const void *bytes, size_t length) {
     if (stream->input_has_ended) return;
-    buffer_append(&stream->unread, bytes, length);
-    if (buffer_length(&stream->unread) > PAUSE_ABOVE) set_paused(stream, true);
+    if (!unread_add(stream, bytes, length)) {
+        if (stream->peer) stream_fail(stream->peer, ENOBUFS);
+        else traffic_request("abort %u\n", stream->channel);
+        stream_fail(stream, ENOBUFS);
+    }
     file_changed(&stream->file);
 }
 
@@ -161,13 +219,28 @@ void stream_end_input(struct stream *stream) {
     file_changed(&stream->file);
 }
 
-void streams_end_all_input(void) {
+void stream_break(struct stream *stream, int error) {
+    /* As on Linux, a reset after a clean end of the input is an error only for writes. */
+    if (stream->family) stream->error = stream->input_has_ended ? EPIPE : error;
+    else if (!stream->input_has_ended)
+        stream->error = (stream->file.flags & O_ACCMODE) == O_RDONLY ? EIO : EPIPE;
+    stream->output_has_ended = true;
+    file_changed(&stream->file);
+}
+
+void stream_fail(struct stream *stream, int error) {
+    if (stream->input_has_ended && stream->output_has_ended) return;
+    stream_break(stream, error);
+    stream_end_input(stream);
+}
+
+void streams_for_each_channel(void (*visit)(struct stream *)) {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
-        for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket)
-            stream_end_input(each);
+        for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket) visit(each);
 }
 
 SYSCALL(pipe2, int fds[2], int flags) {
+    if (flags & O_DIRECT) return unsupported("a pipe of packets", EINVAL);
     return streams_open_pair(stream_new(O_RDONLY | flags), stream_new(O_WRONLY | flags), fds,
                              flags);
 }

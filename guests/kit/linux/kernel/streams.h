@@ -15,6 +15,16 @@ struct endpoint {
     uint16_t port;
 };
 
+enum { NUMBER_OPTION_COUNT = 24 };
+
+/* What the program has set, but for timeouts. */
+struct socket_options {
+    struct linger linger;
+    /* A bit for each of `numbers` that was set. */
+    uint32_t set_numbers;
+    int numbers[NUMBER_OPTION_COUNT];
+};
+
 /* A connected stream has either a channel of the machine, or a peer within the guest. */
 struct stream {
     struct file file;
@@ -25,11 +35,22 @@ struct stream {
     /* Bytes that were sent, and that the recorder has not yet said it has passed on. */
     size_t unacknowledged;
     bool input_has_ended, output_has_ended, is_paused;
+    /* Its last write did not take all that the program had. */
+    bool is_held_back;
+    /* How often it was written to since `traffic_intakes` was `intakes`. */
+    unsigned unchecked_writes, intakes;
+    /* A failure that the program has not yet been told of. */
+    int error;
     struct stream *next_in_bucket;
 
     /* The rest is for sockets. `family` is 0 for other streams. */
-    int family, type, error;
-    struct endpoint local, remote;
+    int family, type;
+    enum { MADE_BY_PROGRAM, UNACCEPTED, ACCEPTED } origin;
+    /* `bound` is as the program gave it, so its port may be 0. */
+    struct endpoint local, remote, bound;
+    struct socket_options options;
+    /* `connect` has not yet said how the dialling ended. */
+    bool owes_outcome;
     /* Names the request to connect, until the recorder has answered. */
     uint32_t ticket;
     /* In the list of listeners, of connections to be accepted, or of those being dialled. */
@@ -49,16 +70,35 @@ void streams_join(struct stream *one, struct stream *other);
 /* Joins two new streams, and gives each a descriptor. */
 long streams_open_pair(struct stream *one, struct stream *other, int fds[2], int flags);
 void stream_deliver(struct stream *stream, const void *bytes, size_t length);
-/* Gives the pending error, which it clears, or else `otherwise`. Either is made negative. */
-long stream_take_error(struct stream *stream, int otherwise);
+/* Like a read with MSG_PEEK, of the bytes after the first `skipped`. */
+long stream_peek(struct stream *stream, void *bytes, size_t capacity, int flags, size_t skipped);
+/* Gives the pending error, made negative, and clears it. */
+long stream_take_error(struct stream *stream);
 void stream_end_input(struct stream *stream);
-void streams_end_all_input(void);
+/* Nothing more can be written, though more input may come. */
+void stream_break(struct stream *stream, int error);
+/* The other end is gone. What it had sent can be read, and then comes the error. */
+void stream_fail(struct stream *stream, int error);
+void streams_for_each_channel(void (*visit)(struct stream *));
+
+/* unread.c */
+void stream_set_paused(struct stream *stream, bool is_paused);
+/* False if there is no memory for the bytes. */
+bool unread_add(struct stream *stream, const void *bytes, size_t length);
+void unread_take(struct stream *stream, size_t length);
+/* Lets more come, if there are fewer than `length`. */
+void unread_want(struct stream *stream, size_t length);
+void unread_free(struct stream *stream);
 
 /* connections.c */
 void connection_arrived(uint32_t channel, struct endpoint remote, struct endpoint local);
 void connection_established(uint32_t ticket, uint32_t channel, struct endpoint local);
 void connection_failed(uint32_t ticket, int error);
 bool listener_is_ready(const struct stream *listener);
+/* Lets the recorder know if a client waits to be accepted. */
+void connections_mention_unaccepted(void);
+/* Whether a listener has the address that this socket wants. */
+bool address_is_taken(const struct stream *socket, const struct endpoint *wanted);
 /* Ends a socket's listening or dialling. */
 void socket_withdraw(struct stream *socket);
 
@@ -68,11 +108,18 @@ long socket_of(int fd, struct stream **socket);
 struct stream *socket_new(int family, int type);
 void socket_choose_port(struct stream *socket);
 
+/* socket_options.c */
+int socket_option(const struct stream *socket, int level, int name);
+/* Sets them on the recorder's socket, once there is one. */
+void socket_send_options(const struct stream *socket);
+void socket_inherit_options(struct stream *connection, const struct stream *listener);
+
 /* endpoints.c */
 struct endpoint endpoint_parse(const char *address, uint16_t port);
 void endpoint_print_address(const struct endpoint *endpoint, char text[INET6_ADDRSTRLEN]);
 int endpoint_family(const struct endpoint *endpoint);
 bool endpoint_is_loopback(const struct endpoint *endpoint);
+bool endpoint_is_any(const struct endpoint *endpoint);
 long endpoint_read(struct endpoint *endpoint, int family, const struct sockaddr *from,
                    socklen_t length);
 void endpoint_write(const struct endpoint *endpoint, int family, struct sockaddr *to,

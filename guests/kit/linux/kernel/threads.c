@@ -41,9 +41,19 @@ static void free_exited_thread(void) {
     exited.thread = NULL;
 }
 
-/* The traffic has ended and every thread waits. The program gets one SIGTERM, if it wants that. */
+/* Slices differ in length, or a loop that takes a lock might hold it at the end of every one. */
+static void begin_slice(void) {
+    static uint32_t noise;
+    noise = noise * 1664525 + 1013904223;
+    __kit_ticks_left = SLICE_TICKS - (noise >> 28);
+}
+
+static bool was_signalled;
+
+/* No more input will come, and every thread waits. The program gets one SIGTERM, if it wants that.
+ */
 static void terminate(void) {
-    static bool was_signalled, is_exiting;
+    static bool is_exiting;
     if (!was_signalled && signal_is_wanted(SIGTERM)) {
         was_signalled = true;
         signal_send(NULL, SIGTERM, (struct signal_cause){.code = SI_USER});
@@ -52,7 +62,7 @@ static void terminate(void) {
         return;
     }
     /* The recorder ended the run, which is no failure of the program. */
-    if (is_exiting || thread_count > 1 || exited.thread) machine_exit(0);
+    if (is_exiting || thread_count > 1 || exited.thread) exit_process(0);
     is_exiting = true;
     thread_end_wait(current_thread, 0);
     exit(0);
@@ -63,8 +73,8 @@ static void schedule(void) {
     struct thread *from = current_thread, *to = from->next;
     for (; to->is_waiting; to = to->next) {
         if (to != from) continue;
-        __kit_ticks_left = SLICE_TICKS;
-        if (traffic_has_ended) terminate();
+        begin_slice();
+        if (traffic_has_ended || (traffic_is_stopping && !was_signalled)) terminate();
         else traffic_wait();
     }
     if (to == from) return;
@@ -81,6 +91,11 @@ long thread_wait(const void *awaited, int64_t deadline) {
     timer_start(&thread->timeout, deadline);
     schedule();
     return thread->wait_result;
+}
+
+long thread_wait_restartably(const void *awaited, int64_t deadline) {
+    long result = thread_wait(awaited, deadline);
+    return result == -EINTR && deadline == NEVER && !was_signalled ? -ERESTART : result;
 }
 
 void thread_end_wait(struct thread *thread, long result) {
@@ -105,7 +120,7 @@ int threads_wake(const void *awaited, int limit) {
 }
 
 void thread_yield(void) {
-    __kit_ticks_left = SLICE_TICKS;
+    begin_slice();
     traffic_poll();
     schedule();
 }
@@ -116,7 +131,7 @@ void thread_note_busy(void) {
 }
 
 void __kit_end_slice(void) {
-    __kit_ticks_left = SLICE_TICKS;
+    begin_slice();
     if (thread_count == 1 && timers_earliest() == NEVER) return;
     thread_yield();
     signals_deliver();
@@ -158,7 +173,7 @@ void thread_main(int (*function)(void *), void *argument) {
 
 void __kit_exit_and_unmap(void *memory, size_t size) {
     struct thread *thread = current_thread;
-    if (--thread_count == 0) machine_exit(0);
+    if (--thread_count == 0) exit_process(0);
     if (thread->cleared_at_exit) {
         *thread->cleared_at_exit = 0;
         threads_wake(thread->cleared_at_exit, 1);
@@ -173,7 +188,7 @@ void __kit_exit_and_unmap(void *memory, size_t size) {
 }
 
 SYSCALL(exit, int code) {
-    if (thread_count == 1) machine_exit(code);
+    if (thread_count == 1) exit_process(code);
     __kit_exit_and_unmap(NULL, 0);
 }
 
@@ -195,9 +210,12 @@ SYSCALL(sched_yield, void) {
 SYSCALL(futex_time64, int *word, int operation, int value, const struct timespec *timeout) {
     switch (operation & FUTEX_CMD_MASK) {
     case FUTEX_WAIT:
-        return *word == value ? thread_wait(word, clock_after(nanoseconds_of(timeout))) : -EAGAIN;
+        if (*word != value) return -EAGAIN;
+        return thread_wait_restartably(word, clock_after(nanoseconds_of(timeout)));
     case FUTEX_WAIT_BITSET:
-        return *word == value ? thread_wait(word, nanoseconds_of(timeout)) : -EAGAIN;
+        if (*word != value) return -EAGAIN;
+        clockid_t clock = operation & FUTEX_CLOCK_REALTIME ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+        return thread_wait_restartably(word, clock_at(clock, nanoseconds_of(timeout)));
     case FUTEX_WAKE: return threads_wake(word, value);
     /* A waiter must expect to wake for no reason, so these may wake them all. */
     case FUTEX_WAKE_BITSET:

@@ -28,8 +28,8 @@ struct itimerspec timer_setting(const struct timer *timer) {
     return setting;
 }
 
-long timer_set(struct timer *timer, bool is_absolute, const struct itimerspec *setting,
-               struct itimerspec *old) {
+long timer_set(struct timer *timer, clockid_t clock, bool is_absolute,
+               const struct itimerspec *setting, struct itimerspec *old) {
     if (!timespec_is_valid(&setting->it_value) || !timespec_is_valid(&setting->it_interval))
         return -EINVAL;
     int64_t value = nanoseconds_of(&setting->it_value);
@@ -37,9 +37,22 @@ long timer_set(struct timer *timer, bool is_absolute, const struct itimerspec *s
     if (old) *old = timer_setting(timer);
     timer->interval = interval < NEVER / 2 ? interval : 0;
     timer->expiries = 0;
+    timer->follows_wall = is_absolute && clock_is_wall(clock);
     if (value == 0) timer_stop(timer);
-    else timer_start(timer, is_absolute ? value : clock_after(value));
+    else timer_start(timer, is_absolute ? clock_at(clock, value) : clock_after(value));
     return 0;
+}
+
+void timers_follow_wall(int64_t step) {
+    struct timer *rest = running;
+    running = NULL;
+    while (rest) {
+        struct timer *timer = rest;
+        rest = timer->next;
+        timer->is_running = false;
+        bool moves = timer->follows_wall && timer->deadline < NEVER / 2;
+        timer_start(timer, moves ? timer->deadline - step : timer->deadline);
+    }
 }
 
 int64_t timers_earliest(void) {

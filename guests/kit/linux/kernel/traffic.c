@@ -2,6 +2,7 @@
 
 #include <stdarg.h>
 #include <stdio.h>
+#include <stdlib.h>
 
 #include "clock.h"
 #include "files.h"
@@ -12,14 +13,15 @@ enum { MESSAGE_BYTES = 16 << 10 };
  * deadline moves a little at each turn, and each change would be an output. */
 #define ALARM_SLACK MILLISECOND
 
-bool traffic_has_ended;
+bool traffic_has_ended, traffic_is_stopping, traffic_is_live;
+unsigned traffic_intakes;
 
 static char message[MESSAGE_BYTES + 1];
 /* The first message, if it was not the start of a setup. It waits in `message`. */
 static struct contrail_message held;
 static bool is_holding;
-static bool had_setup, is_in_setup;
-/* This many of the next messages had all come at once, so no time passes while they are read. */
+static bool had_setup, is_in_setup, is_read_by_program;
+/* This many of the next messages had all come at once. */
 static uint32_t ready_messages;
 static int64_t alarm_time = NEVER;
 
@@ -47,13 +49,9 @@ static uint32_t next_number(char **rest) {
     return number;
 }
 
-/* The kernel's own counts and channels must not make the program's values depend on a notice. So
- * this copies a number by branches, which carry no taint. */
+/* The kernel's own counts and channels must not make the program's values depend on a notice. */
 static uint32_t next_untainted(char **rest) {
-    volatile uint32_t copy = 0;
-    for (uint32_t number = next_number(rest), bit = 1; number; number >>= 1, bit <<= 1)
-        if (number & 1) copy |= bit;
-    return copy;
+    return __kit_untainted(next_number(rest));
 }
 
 static struct endpoint next_endpoint(char **rest) {
@@ -64,6 +62,7 @@ static struct endpoint next_endpoint(char **rest) {
 static void obey_setup(const char *verb, char *rest) {
     if (strcmp(verb, "window") == 0) {
         send_window = next_untainted(&rest);
+        traffic_is_live = true;
     } else if (strcmp(verb, "host") == 0) {
         boot_add_host(rest);
     } else if (strcmp(verb, "folder") == 0) {
@@ -82,6 +81,7 @@ static void obey_setup(const char *verb, char *rest) {
 static int error_of(const char *reason) {
     if (strcmp(reason, "refused") == 0) return ECONNREFUSED;
     if (strcmp(reason, "timeout") == 0) return ETIMEDOUT;
+    if (strcmp(reason, "unavailable") == 0) return EADDRNOTAVAIL;
     return strcmp(reason, "forbidden") == 0 ? ENETUNREACH : EHOSTUNREACH;
 }
 
@@ -95,9 +95,11 @@ static void obey_for_channel(const char *verb, uint32_t channel, char *rest) {
             connection_arrived(channel, remote, (struct endpoint){local.address, last_field});
         else connection_established(last_field, channel, local);
     } else if (is_reset || strcmp(verb, "eof") == 0) {
-        if (stream && is_reset) stream->output_has_ended = true;
-        if (stream) stream_end_input(stream);
-        else host_file_end(channel, !is_reset);
+        if (!stream) host_file_end(channel, !is_reset);
+        else if (!is_reset) stream_end_input(stream);
+        else stream_fail(stream, strcmp(next_word(&rest), "timeout") ? ECONNRESET : ETIMEDOUT);
+    } else if (stream && strcmp(verb, "broken") == 0) {
+        stream_break(stream, ECONNRESET);
     } else if (stream && strcmp(verb, "sent") == 0) {
         stream->unacknowledged -= next_untainted(&rest);
         file_changed(&stream->file);
@@ -112,6 +114,10 @@ static void obey(char *rest, bool is_waiting) {
         alarm_time = NEVER;
     } else if (strcmp(verb, "timer") == 0) {
         if (is_waiting) timers_expire(timers_earliest());
+    } else if (strcmp(verb, "stop") == 0) {
+        traffic_is_stopping = true;
+    } else if (strcmp(verb, "clock") == 0) {
+        clock_set_wall_lead(atoll(rest));
     } else if (strcmp(verb, "failed") == 0) {
         uint32_t ticket = next_untainted(&rest);
         connection_failed(ticket, error_of(rest));
@@ -123,16 +129,24 @@ static void obey(char *rest, bool is_waiting) {
     }
 }
 
+/* The end of a traffic file is that of every input. But after a stop, more may have been coming,
+ * and what the program makes of half a message must reach nobody. */
+static void end_with_the_traffic(struct stream *stream) {
+    if (!traffic_is_stopping) stream_end_input(stream);
+    else if ((stream->file.flags & O_ACCMODE) != O_WRONLY) stream_fail(stream, ECONNRESET);
+}
+
 static void receive(bool is_waiting) {
     struct contrail_message received = is_holding ? held : machine_recv(message, MESSAGE_BYTES);
     is_holding = false;
+    traffic_intakes++;
     if (ready_messages > 0) ready_messages--;
     else clock_invalidate();
 
     struct stream *stream = stream_on_channel(received.channel);
     if (received.length == 0) {
         traffic_has_ended = true;
-        streams_end_all_input();
+        streams_for_each_channel(end_with_the_traffic);
     } else if (stream) {
         stream_deliver(stream, message, received.length);
     } else if (received.channel == CONTROL_CHANNEL) {
@@ -148,7 +162,7 @@ static void receive(bool is_waiting) {
 }
 
 void traffic_start(void) {
-    static const char greeting[] = "start 2\n", setup[] = "setup\n";
+    static const char greeting[] = "start 3\nstart 2\n", setup[] = "setup\n";
     contrail_send(greeting, strlen(greeting), CONTROL_CHANNEL);
     held = machine_recv(message, MESSAGE_BYTES);
     is_holding = true;
@@ -159,7 +173,7 @@ void traffic_start(void) {
 }
 
 static void expire_timers(void) {
-    if (timers_earliest() != NEVER) timers_expire(clock_now());
+    if (timers_earliest() != NEVER) timers_expire(clock_recent());
 }
 
 void traffic_wait(void) {
@@ -179,12 +193,17 @@ void traffic_poll(void) {
     expire_timers();
 }
 
+void traffic_poll_if_live(void) {
+    if (traffic_is_live && !is_read_by_program) traffic_poll();
+}
+
 bool traffic_can_dial(void) {
-    return had_setup && !traffic_has_ended;
+    return had_setup && !traffic_has_ended && !traffic_is_stopping;
 }
 
 /* For a program that reads its messages itself. */
 struct contrail_message contrail_recv(void *buffer, uint32_t capacity) {
+    is_read_by_program = true;
     clock_invalidate();
     if (!is_holding || capacity == 0) return machine_recv(buffer, capacity);
     struct contrail_message part = {MIN(capacity, held.length), held.channel};

@@ -9,6 +9,12 @@
 #define FIRST_WRITTEN_FILE_CHANNEL 4100000000u
 
 extern bool traffic_has_ended;
+/* The recorder was told to stop. No peer has ended anything by that. */
+extern bool traffic_is_stopping;
+/* The setup had a window. Otherwise the traffic is a file, and time passes only with messages. */
+extern bool traffic_is_live;
+/* Counts the messages that were taken in. */
+extern unsigned traffic_intakes;
 
 /* traffic.c */
 /* Greets the recorder, and takes in the arguments, the environment and the list of files. */
@@ -18,6 +24,8 @@ __attribute__((format(printf, 1, 2))) void traffic_request(const char *format, .
 void traffic_wait(void);
 /* Takes in what has come, without waiting. */
 void traffic_poll(void);
+/* The same, unless that would take a message that the program does not yet expect to be taken. */
+void traffic_poll_if_live(void);
 /* Whether a request to connect would get an answer. */
 bool traffic_can_dial(void);
 

@@ -1,7 +1,7 @@
 /* Reading and writing any kind of file, and waiting until that is possible. */
 #include <sys/socket.h>
 
-#include "descriptors.h"
+#include "streams.h"
 #include "threads.h"
 
 /* The parts of one `writev` become one output, up to this size. */
@@ -34,11 +34,18 @@ static long await_change(struct transfer *transfer) {
         return -EAGAIN;
     }
     if (!transfer->deadline) transfer->deadline = deadline_of_timeout(transfer->timeout);
-    long result = thread_wait(transfer->file, transfer->deadline);
+    long result = thread_wait_restartably(transfer->file, transfer->deadline);
+    /* The stop's SIGTERM ends other waits for good. This one will end when its channel fails, and
+     * an EINTR that the program does not expect could pass for the end of a message. */
+    struct stream *stream = stream_of(transfer->file);
+    if (result == -EINTR && !transfer->timeout && stream && stream->channel != NO_CHANNEL)
+        return -ERESTART;
     return result == -ETIMEDOUT ? -EAGAIN : result;
 }
 
 static long finish(struct transfer *transfer, long last_result) {
+    struct stream *stream = stream_of(transfer->file);
+    if (stream && !transfer->done && last_result == -stream->error) stream_take_error(stream);
     file_release(transfer->file);
     return transfer->done ? (long)transfer->done : last_result;
 }
@@ -46,6 +53,8 @@ static long finish(struct transfer *transfer, long last_result) {
 long file_read_parts(struct file *file, const struct iovec *parts, int count, int flags) {
     if (!file || (file->flags & O_ACCMODE) == O_WRONLY) return -EBADF;
     if (!file->operations->read) return -EINVAL;
+    if (flags & MSG_OOB) return unsupported("MSG_OOB", EINVAL);
+    if (flags & MSG_ERRQUEUE) return -EAGAIN;
     struct transfer transfer = begin(file, flags, file->read_timeout);
     long result = 0;
     for (size_t offset = 0; count > 0;) {
@@ -54,11 +63,15 @@ long file_read_parts(struct file *file, const struct iovec *parts, int count, in
             continue;
         }
         char *bytes = (char *)parts->iov_base + offset;
-        result = file->operations->read(file, bytes, parts->iov_len - offset, transfer.flags);
+        size_t capacity = parts->iov_len - offset;
+        /* Only a socket is read with flags. */
+        result = flags & MSG_PEEK
+                     ? stream_peek(stream_of(file), bytes, capacity, flags, transfer.done)
+                     : file->operations->read(file, bytes, capacity, transfer.flags);
         if (result > 0) {
             transfer.done += result;
             offset += result;
-            if (flags & MSG_PEEK || (offset < parts->iov_len && !(flags & MSG_WAITALL))) break;
+            if (offset < parts->iov_len && !(flags & MSG_WAITALL)) break;
         } else if (result != -EAGAIN || (transfer.done && !(flags & MSG_WAITALL)) ||
                    (result = await_change(&transfer)) < 0) {
             break;
@@ -84,6 +97,8 @@ static struct iovec gather(const struct iovec *parts, int count, size_t offset) 
 long file_write_parts(struct file *file, const struct iovec *parts, int count, int flags) {
     if (!file || (file->flags & O_ACCMODE) == O_RDONLY) return -EBADF;
     if (!file->operations->write) return -EINVAL;
+    if (flags & MSG_OOB) return unsupported("MSG_OOB", EOPNOTSUPP);
+    if (flags & MSG_FASTOPEN) return unsupported("MSG_FASTOPEN", EOPNOTSUPP);
     struct transfer transfer = begin(file, flags, file->write_timeout);
     long result = 0;
     for (size_t offset = 0; count > 0;) {

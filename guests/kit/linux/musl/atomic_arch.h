@@ -4,6 +4,7 @@
 
 #define a_cas a_cas
 static inline int a_cas(volatile int *word, int expected, int desired) {
+    __kit_tick();
     __asm__ volatile("" ::: "memory");
     int old = *word;
     if (old == expected) *word = desired;

@@ -18,3 +18,12 @@ void __kit_end_slice(void);
 static inline void __kit_tick(void) {
     if (__builtin_expect(--__kit_ticks_left <= 0, 0)) __kit_end_slice();
 }
+
+/* Copies a number by branches, which carry no taint. The kit's own books serve every client, so
+ * what it enters there must not depend on the input of one. */
+static inline unsigned __kit_untainted(unsigned number) {
+    volatile unsigned copy = 0;
+    for (unsigned bit = 1; number; number >>= 1, bit <<= 1)
+        if (number & 1) copy |= bit;
+    return copy;
+}

@@ -10,6 +10,7 @@
 #include <sys/mman.h>
 
 #include "dynlink.h"
+#include "entries.h"
 
 /* A block of size class N has N granules. Class 0 stands for a block of musl's. */
 enum {
@@ -22,6 +23,8 @@ enum {
 
 /* musl's malloc_usable_size, which the Makefile renames. */
 size_t __large_usable_size(void *block);
+/* The Makefile has musl's aligned_alloc call this too. */
+void *__allocate_large(size_t size);
 
 static struct block { struct block *next; } * free_lists[LARGEST_SMALL / GRANULE + 1];
 static uint8_t size_class_of_page[PAGE_COUNT];
@@ -55,19 +58,20 @@ static __attribute__((noinline)) void *refill(unsigned size_class) {
     return page;
 }
 
+/* The addresses of later blocks must not depend on this one's size. */
+void *__allocate_large(size_t size) {
+    return __libc_malloc_impl(__kit_untainted(size));
+}
+
 static void *allocate(size_t size) {
-    if (size - 1 >= LARGEST_SMALL) return __libc_malloc_impl(size);
+    if (size - 1 >= LARGEST_SMALL) return __allocate_large(size);
     unsigned size_class = (size + GRANULE - 1) / GRANULE;
     struct block *block = free_lists[size_class];
     if (block) {
         free_lists[size_class] = block->next;
         return block;
     }
-    /* A page's other blocks must not depend on this request's size, and counting carries no taint.
-     */
-    volatile unsigned counted = 1;
-    while (counted < size_class) counted++;
-    return refill(counted);
+    return refill(__kit_untainted(size_class));
 }
 
 weak_alias(allocate, malloc);
@@ -86,7 +90,7 @@ weak size_t malloc_usable_size(void *block) {
 weak void *realloc(void *block, size_t size) {
     if (!block) return allocate(size);
     unsigned size_class = size_class_of(block);
-    if (!size_class) return __libc_realloc(block, size);
+    if (!size_class) return __libc_realloc(block, __kit_untainted(size));
     if (size <= size_class * GRANULE) return block;
     void *larger = allocate(size);
     if (larger) {

@@ -28,7 +28,9 @@ fn threads_timers_signals_and_epoll_behave_as_on_linux() {
     folder.ok("contrail replay rec");
     // The program asks the time in a loop for 20 ms, and so more often on a faster machine.
     let facts = folder.json("contrail info rec --json");
-    let [inputs, instructions] = ["inputs", "instructions"].map(|key| facts[key].as_u64().unwrap());
+    let instructions = facts["instructions"].as_u64().unwrap();
+    let others = folder.json("contrail events rec --inputs --channel 0-4294967294 --all --json");
+    let inputs = others["events"].as_array().unwrap().len() as u64;
     assert!(inputs < 300 + instructions / 100_000, "{inputs} in {instructions} instructions");
 }
 
@@ -166,7 +168,7 @@ fn zeros_from_calloc_do_not_come_from_the_zeros_of_an_earlier_input() {
         }";
     folder.write("guest.c", source);
     folder.ok(&format!("{ROOT}/guests/kit/cc -o guest.elf guest.c; head -c 1M /dev/zero >zeros"));
-    assert!(folder.ok("contrail record guest.elf --stdio --out rec <zeros").len() > 500_000);
+    assert_eq!(folder.ok("contrail record guest.elf --stdio --out rec <zeros").len(), 500_000);
     folder.write("q.json", r#"{"sources": [{"channels": [0, 0]}], "grain": "event"}"#);
     assert_eq!(folder.ok("contrail query rec --spec q.json"), "");
 }

@@ -70,7 +70,7 @@ impl Recorder {
     }
 }
 
-fn announced_address(messages: &mut Lines<BufReader<ChildStderr>>) -> SocketAddr {
+pub(crate) fn announced_address(messages: &mut Lines<BufReader<ChildStderr>>) -> SocketAddr {
     let greeting = messages.next().unwrap().unwrap();
     greeting.split(' ').nth(2).unwrap().trim_end_matches('.').parse().expect(&greeting)
 }

@@ -1,6 +1,7 @@
 //! The real program, on recordings in folders.
 
 mod across;
+mod as_on_linux;
 mod bad_input;
 mod commands;
 mod conformance;

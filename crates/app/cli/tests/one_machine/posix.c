@@ -66,6 +66,7 @@ int main(int count, char **arguments) {
     assert(read(ends[0], text, 9) == 1 && read(ends[0], text, 9) == 0);
 
     /* At 10 s: the connection is reset. Then the traffic ends. */
+    assert(read(client, text, 1) < 0 && errno == ECONNRESET);
     assert(read(client, text, 1) == 0 && write(client, "x", 1) < 0 && errno == EPIPE);
     assert(fclose(file) == 0 && close(client) < 0 && errno == EBADF);
     signal(SIGTERM, stop);

@@ -56,6 +56,12 @@ fn redis_serves_its_benchmark_and_a_sum_is_traced_to_its_terms() {
         ask("eval 'return 6 * 7' 0") + &ask("save") + &ask("flushall async"),
         "42\nOK\nOK\n"
     );
+    // Time passes while Redis computes, however often it has asked the time before.
+    let mut client = recorder.connect();
+    let pipeline = "ping\n".repeat(40) + "eval 'for slowly = 1, 1e7 do end return 7' 0\n";
+    client.socket.write_all(pipeline.as_bytes()).unwrap();
+    while client.line().unwrap() != ":7" {}
+    assert!(ask("slowlog get 1").contains("slowly"));
     finish(recorder, &folder);
 
     assert!(!folder.path("depot.rdb").exists());
@@ -65,11 +71,6 @@ fn redis_serves_its_benchmark_and_a_sum_is_traced_to_its_terms() {
         (marked(&name), &name[0]["channel_info"]["line"]),
         (vec!["depot".into()], &2.into())
     );
-
-    // Redis asks the time several times for each request.
-    let readings = folder.json("contrail events rec --inputs --channel 4294967295 --all --json");
-    let count = readings["events"].as_array().unwrap().len();
-    assert!(count < 2 * REQUESTS, "{count}");
 }
 
 #[test]

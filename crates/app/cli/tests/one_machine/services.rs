@@ -301,7 +301,10 @@ fn a_crowd_of_clients_leaves_the_recorder_enough_descriptors() {
     let mut recorder =
         Recorder::serve(&folder, "ulimit -n 100; exec", "--out rec --checkpoint-every 14");
     let address = recorder.client.as_ref().unwrap().peer_addr().unwrap();
-    let _crowd = Vec::from_iter((0..120).map(|_| TcpStream::connect(address).unwrap()));
+    let crowd = Vec::from_iter((0..120).map(|_| TcpStream::connect(address)));
+    // A client for which there is no room may be reset before its `connect` returns.
+    let mut errors = crowd.iter().filter_map(|client| client.as_ref().err());
+    assert!(errors.all(|error| error.kind() == std::io::ErrorKind::ConnectionReset));
     for _ in 0..5 {
         recorder.talk(1);
         let said = recorder.says("");

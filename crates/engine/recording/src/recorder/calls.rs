@@ -68,7 +68,8 @@ impl World for Calls<'_> {
             },
             InputCall::Clock => {
                 self.now = self.traffic.real_time().unwrap_or(self.now);
-                self.buffer.extend(self.now.0.to_le_bytes());
+                let reading = self.traffic.steady_time().unwrap_or(self.now);
+                self.buffer.extend(reading.0.to_le_bytes());
                 (&self.buffer[..], CLOCK_CHANNEL)
             }
             InputCall::Random => {

@@ -10,11 +10,17 @@ use crate::{
     uploader::Uploader,
 };
 
+/// A guest that sends much runs few instructions, so its traffic is also asked this often whether
+/// the run is to end.
+const PATIENCE_CHECK_SPAN: Duration = Duration::from_millis(50);
+
 /// Why a call was not answered. The machine is as it was before the call, and can make it again.
 pub(super) enum Interruption {
     Due(Chore),
     /// The recording can go no further: the traffic is flawed, or the disk or the manifest is full.
     Stopped(Error),
+    /// The guest has had its time to exit.
+    OutOfPatience,
 }
 
 /// What the recorder does between two instructions.
@@ -37,8 +43,8 @@ pub(super) struct LiveWorld<'a> {
     pub(super) uploader: Uploader,
     pub(super) inputs: LogWriter,
     pub(super) outputs: LogWriter,
-    /// The guest is interrupted at its first `recv` from this time on, or in the one in which it is
-    /// then waiting.
+    /// The guest is interrupted at its first `recv` or `send` from this time on, or in the one in
+    /// which it is then waiting.
     pub(super) next_checkpoint: Option<Timer<Instant>>,
     pub(super) next_interim_save: Option<Timer<Instant>>,
     /// A length is due once the guest's waits in `recv` add up to this.
@@ -48,6 +54,7 @@ pub(super) struct LiveWorld<'a> {
     /// The recording ends once the manifest's lists take more.
     pub(super) max_listed_bytes: u64,
     latest_event: super::LatestEvent,
+    next_patience_check: Instant,
 }
 
 #[derive(Default)]
@@ -81,6 +88,7 @@ impl<'a> LiveWorld<'a> {
             next_length_bytes: u64::MAX,
             max_listed_bytes,
             latest_event,
+            next_patience_check: Instant::now(),
         }
     }
 
@@ -129,6 +137,23 @@ impl<'a> LiveWorld<'a> {
         }
         (!has_come).then_some(chore)
     }
+
+    /// Gives what comes before the guest can send on `channel`, if anything does.
+    fn await_room(&mut self, cpu: &Cpu, channel: Channel) -> Option<Interruption> {
+        // The run must not end just where a length of it does.
+        let is_past_last_length = self.patience?.limit_at(cpu).is_some();
+        let now = Instant::now();
+        if is_past_last_length && now >= self.next_patience_check {
+            self.next_patience_check = now + PATIENCE_CHECK_SPAN;
+            if self.calls.traffic.has_lost_patience() {
+                return Some(Interruption::OutOfPatience);
+            }
+        }
+        let deadlines = self.deadlines(cpu).into_iter().flatten();
+        let (deadline, chore) = deadlines.min_by_key(|&(deadline, _)| deadline)?;
+        let is_due = deadline <= now || !self.calls.traffic.wait_to_send(channel, deadline);
+        is_due.then_some(Interruption::Due(chore))
+    }
 }
 
 impl World for LiveWorld<'_> {
@@ -161,6 +186,9 @@ impl World for LiveWorld<'_> {
 
     fn output(&mut self, cpu: &Cpu, channel: Channel, bytes: &[u8]) -> Result<Time, Interruption> {
         self.check_room()?;
+        if let Some(interruption) = self.await_room(cpu, channel) {
+            return Err(interruption);
+        }
         let time = self.calls.output(cpu, channel, bytes).map_err(Error::from)?;
         let event = Event {
             number: cpu.next_output,

@@ -1,0 +1,144 @@
+//! An end that was not clean is never shown as clean, and what came before it is not lost.
+
+use std::{
+    io::{Read, Write},
+    net::Shutdown,
+};
+
+use super::{Program, Service, check, reset};
+
+#[test]
+fn a_reset_is_an_error_after_the_last_bytes_and_a_half_close_is_none() {
+    let source = r#"static void run(void) {
+        for (int turn = 0;; turn++) {
+            int backend = dial_backend(), error;
+            write(backend, "?", 1);
+            say("%s", await_events(backend, POLLRDHUP) & POLLERR ? "POLLERR" : "no POLLERR");
+            report(recv(backend, block, 100, MSG_WAITALL));
+            if (turn == 1) getsockopt(backend, SOL_SOCKET, SO_ERROR, &error, &(socklen_t){4});
+            report(turn == 1 ? -(errno = error) : read(backend, block, 100));
+            report(write(backend, "ok", 2));
+            close(backend);
+        }
+    }"#;
+    let peers = |service: &mut Service| {
+        for turn in 0..3 {
+            let mut backend = service.dialled();
+            backend.read_exact(&mut [0]).unwrap();
+            backend.write_all(b"abc").unwrap();
+            if turn < 2 {
+                reset(backend);
+            } else {
+                backend.shutdown(Shutdown::Write).unwrap();
+                service.read_to_end(&backend);
+            }
+            service.hear(4);
+        }
+    };
+    let broken = ["POLLERR", "3", "ECONNRESET", "EPIPE"];
+    let half_closed = ["2 bytes, and a clean end", "no POLLERR", "3", "0", "2"];
+    check(source, peers, &[&broken[..], &broken, &half_closed].concat());
+}
+
+#[test]
+fn a_program_that_aborts_or_leaves_bytes_unread_resets_its_peer() {
+    let source = r#"static void run(void) {
+        for (;;) {
+            int client = next_client();
+            read(client, block, 1);
+            write(client, "half", 4);
+            if (strchr("ae", *block)) SET(client, SOL_SOCKET, SO_LINGER, struct linger, 1, 0);
+            if (*block == 'e') await_events(listener, POLLIN), await_the_test(), exit(0);
+            close(client);
+        }
+    }"#;
+    let peers = |service: &mut Service| {
+        for request in ["c", "a", "c, and more"] {
+            service.read_to_end(&service.client(request.as_bytes()));
+        }
+        let [open_at_the_exit, unaccepted] = ["e", ""].map(|it| service.client(it.as_bytes()));
+        service.go_on();
+        service.read_to_end(&open_at_the_exit);
+        service.read_to_end(&unaccepted);
+    };
+    check(source, peers, &[&["4 bytes, and a clean end"][..], &["connection reset"; 4]].concat());
+}
+
+#[test]
+fn what_had_arrived_can_be_read_after_a_write_has_failed() {
+    let source = r#"static void run(void) {
+        long total = 0, count;
+        for (int client = next_client(); (count = read(client, block, 30)) > 0; total += count)
+            write(client, "+", 1);
+        report(total);
+    }"#;
+    let peers = |service: &mut Service| {
+        service.while_paused(|| drop(service.client(&[7; 30_000])));
+        service.hear(1);
+    };
+    check(source, peers, &["30000"]);
+}
+
+#[test]
+fn a_program_that_only_writes_learns_that_its_client_has_left() {
+    let source = r#"static void run(void) {
+        int client = next_client();
+        while (write(client, "news\n", 5) > 0) continue;
+        close(next_client());
+    }"#;
+    let peers = |service: &mut Service| {
+        service.client(b"").read_exact(&mut [0]).unwrap();
+        service.read_to_end(&service.client(b""));
+    };
+    check(source, peers, &["0 bytes, and a clean end"]);
+}
+
+#[test]
+fn a_stop_does_not_make_a_program_commit_half_of_its_input() {
+    for input in ["next_client()", "STDIN_FILENO"] {
+        let source = r#"static void run(void) {
+            int backend = dial_backend(), input = INPUT;
+            while (read(input, block, 100) > 0) say("some");
+            write(backend, "COMMIT", 6);
+        }"#;
+        let peers = |service: &mut Service| {
+            let (backend, _client) = (service.dialled(), service.client(b"half"));
+            service.go_on();
+            service.hear(1);
+            service.stop();
+            service.read_to_end(&backend);
+        };
+        check(&source.replace("INPUT", input), peers, &["some", "0 bytes, and a clean end"]);
+    }
+}
+
+#[test]
+fn a_handler_of_sigterm_can_still_send_and_then_every_connection_fails() {
+    let program = Program::build(
+        r#"static int backend;
+        static void take_leave(int signal) { write(backend, "bye", 3); }
+        static void run(void) {
+            backend = dial_backend();
+            signal(SIGTERM, take_leave);
+            for (int client = next_client(); report(read(client, block, 100)) > 0;) continue;
+            report(write(backend, "COMMIT", 6));
+        }"#,
+    );
+    let mut service = program.recorded();
+    let (mut backend, _client) = (service.dialled(), service.client(b"half"));
+    service.hear(1);
+    assert_eq!(service.stop(), Some(0));
+    service.hear(2);
+    assert_eq!(backend.read(&mut [0; 99]).unwrap(), "bye".len());
+    service.read_to_end(&backend);
+    assert_eq!(service.seen, ["4", "ECONNRESET", "ECONNRESET", "connection reset"]);
+}
+
+#[test]
+fn standard_output_has_only_what_the_program_printed_and_can_lose_its_reader() {
+    let source = r#"static void run(void) { say("all"); }"#;
+    check(source, |service| service.hear(usize::MAX), &["all"]);
+    let program = Program::build(r#"static void run(void) { while (say("y") > 0) continue; }"#);
+    let script = "timeout 300 $PROGRAM record guest.elf --stdio --out rec -- 1 | head -n 1";
+    assert_eq!(program.folder.ok(script), "y\n");
+}

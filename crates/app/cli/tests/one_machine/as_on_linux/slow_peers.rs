@@ -1,0 +1,183 @@
+//! A slow peer means back-pressure, and holds up neither the recorder nor other clients.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    thread,
+    time::Duration,
+};
+
+use rustix::process::Signal;
+
+use super::{PATIENCE, Program, Service, check};
+
+/// Longer than a client may keep others waiting.
+const PAUSE: Duration = Duration::from_secs(4);
+const WHOLE: &str = "33554432 bytes, and a clean end";
+
+/// Greets each client, and sends it as many MiB as its one byte says.
+const DOWNLOADS: &str = r#"static void run(void) {
+    for (int client; (client = next_client()) >= 0; close(client)) {
+        write(client, "!", 1);
+        read(client, block, 1);
+        for (int left = *block; left > 0 && write(client, block, 1 << 20) > 0;) left--;
+    }
+}"#;
+
+/// A client of [`DOWNLOADS`] that has begun to get 32 MiB.
+fn downloading(service: &Service) -> TcpStream {
+    let mut client = service.client(&[32]);
+    client.read_exact(&mut [0]).unwrap();
+    client.peek(&mut [0]).unwrap();
+    client
+}
+
+#[test]
+fn a_backend_that_pauses_gets_every_byte_while_a_client_waits() {
+    let source = "static void run(void) {
+        read(next_client(), block, 100);
+        int backend = dial_backend();
+        for (int i = 0; i < 512; i++) write(backend, block, 1 << 16);
+        close(backend);
+    }";
+    let peers = |service: &mut Service| {
+        let (_client, backend) = (service.client(b"export"), service.dialled());
+        thread::sleep(PAUSE);
+        service.read_to_end(&backend);
+    };
+    check(source, peers, &[WHOLE]);
+}
+
+#[test]
+fn a_client_that_pauses_beside_idle_connections_gets_every_byte() {
+    let source = r#"static void run(void) {
+        int pooled = dial_backend(), idle = next_client();
+        say("idle");
+        int client = next_client();
+        for (int i = 0; i < 32; i++) write(client, block, 1 << 20);
+    }"#;
+    let peers = |service: &mut Service| {
+        let _idle = service.client(b"");
+        service.hear(1);
+        let client = service.client(b"");
+        thread::sleep(PAUSE);
+        service.read_to_end(&client);
+    };
+    check(source, peers, &["idle", WHOLE]);
+}
+
+#[test]
+fn a_download_that_pauses_for_long_after_the_close_keeps_its_tail() {
+    let source = "static void run(void) {
+        int client = next_client();
+        write(client, block, 16 << 20);
+        close(client);
+        pause();
+    }";
+    let peers = |service: &mut Service| {
+        let client = service.client(b"");
+        client.peek(&mut [0]).unwrap();
+        thread::sleep(Duration::from_secs(33));
+        service.read_to_end(&client);
+    };
+    check(source, peers, &["16777216 bytes, and a clean end"]);
+}
+
+#[test]
+fn a_client_that_keeps_another_waiting_is_reset_with_a_warning() {
+    for comes_before_the_request in [false, true] {
+        let program = Program::build(DOWNLOADS);
+        let mut service = program.recorded();
+        let mut deaf = service.client(b"");
+        deaf.read_exact(&mut [0]).unwrap();
+        let early = comes_before_the_request.then(|| service.client(b""));
+        service.await_message("Saved the");
+        deaf.write_all(&[32]).unwrap();
+        deaf.peek(&mut [0]).unwrap();
+        early.unwrap_or_else(|| service.client(b"")).read_exact(&mut [0]).unwrap();
+        service.read_to_end(&deaf);
+        assert_eq!(service.seen, ["connection reset"]);
+        service.await_message(&format!("{} (channel 100) was reset", deaf.local_addr().unwrap()));
+    }
+}
+
+#[test]
+fn a_recorder_saves_and_stops_beside_a_client_that_does_not_read() {
+    let program = Program::build(DOWNLOADS);
+    let mut service = program.recorded();
+    let client = downloading(&service);
+    let sent = "contrail events rec --outputs --channel 100 --limit 2 --json";
+    service.await_message("Saved the");
+    while program.folder.json(sent)["events"][1].is_null() {
+        service.await_message("Saved the");
+    }
+    assert_eq!(service.stop(), Some(0));
+    service.read_to_end(&client);
+    assert_eq!(service.seen, ["connection reset"]);
+    program.folder.ok("contrail replay rec");
+}
+
+#[test]
+fn a_recorder_saves_and_stops_while_nobody_reads_what_its_guest_prints_for_ever() {
+    let program = Program::build("static void run(void) { for (;;) write(1, block, 1 << 20); }");
+    let mut service = program.recorded();
+    service.await_message("Saved the");
+    assert_eq!(service.stop(), Some(0));
+    assert!(program.folder.ok("contrail info rec").contains("it was stopped"));
+    program.folder.ok("contrail replay rec");
+}
+
+#[test]
+fn a_reply_that_a_killed_recorder_still_held_ends_in_a_reset() {
+    let source = r#"static void run(void) {
+        report(write(next_client(), block, 16 << 20));
+        pause();
+    }"#;
+    let program = Program::build(source);
+    let mut service = program.recorded();
+    let client = service.client(b"");
+    service.hear(1);
+    service.signal(Signal::KILL);
+    service.stop();
+    service.read_to_end(&client);
+    assert_eq!(service.seen, ["16777216", "connection reset"]);
+}
+
+#[test]
+fn uploads_that_wait_share_one_bound_and_can_be_read_in_any_order() {
+    let program = Program::build(
+        r#"static void run(void) {
+            int clients[400], unread, held = 0, whole = 0;
+            for (int i = 0; i < 400; i++) await_events(clients[i] = next_client(), POLLIN);
+            for (int turn = 0; turn < 100; turn++) usleep(1000);
+            for (int i = 0; i < 400; i++) ioctl(clients[i], FIONREAD, &unread), held += unread;
+            for (int i = 400; i--;) whole += recv(clients[i], block, 1 << 20, MSG_WAITALL) == 280000;
+            say("%s 40 MiB were held, and %d are whole", held < 40 << 20 ? "under" : "over", whole);
+        }"#,
+    );
+    let mut service = program.recorded();
+    thread::scope(|scope| {
+        for _ in 0..400 {
+            let mut client = service.client(b"");
+            scope.spawn(move || client.write_all(&vec![7; 280_000]).unwrap());
+        }
+    });
+    service.hear(1);
+    assert_eq!(service.seen, ["under 40 MiB were held, and 400 are whole"]);
+}
+
+#[test]
+fn a_burst_of_clients_can_connect_while_the_program_is_busy() {
+    let source = r#"static void run(void) {
+        say("ready");
+        for (int i = 0; i < 400; i++) next_client();
+        say("all are in");
+    }"#;
+    let peers = |service: &mut Service| {
+        service.hear(1);
+        let connect = |_| TcpStream::connect_timeout(&service.address, PATIENCE).unwrap();
+        let _clients = service.while_paused(|| Vec::from_iter((0..400).map(connect)));
+        service.hear(1);
+    };
+    check(source, peers, &["ready", "all are in"]);
+}

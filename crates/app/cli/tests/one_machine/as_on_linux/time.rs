@@ -1,0 +1,139 @@
+//! No timeout ends early, and each ends.
+
+use std::net::TcpStream;
+
+use contrail_machine::Time;
+use contrail_recording::{ARGUMENTS_CHANNEL, CONTROL_CHANNEL, Message, TrafficWriter};
+
+use super::{Program, Service, check};
+use crate::{live::only_event, programs::texts};
+
+#[test]
+fn timeouts_and_readings_count_from_the_end_of_the_computing_before_them() {
+    const LIMIT_NANOSECONDS: u64 = 100_000_000;
+    let Program { folder } = Program::build(
+        r#"static struct timespec now;
+        static void compute(const char *name) {
+            for (int i = 0; i < 40; i++) clock_gettime(CLOCK_REALTIME, &now);
+            for (volatile int i = 0; i < 20000000; i++) continue;
+            say("%s begins", name);
+        }
+        #define TIMED(name, call) compute(name), call, say(name " ends")
+        static void wait_until_soon(sem_t *never) {
+            clock_gettime(CLOCK_REALTIME, &now);
+            if ((now.tv_nsec += 100000000) >= 1000000000) now.tv_nsec -= 1000000000, now.tv_sec++;
+            sem_timedwait(never, &now);
+        }
+        static void run(void) {
+            sem_t never;
+            sem_init(&never, 0, 0);
+            signal(SIGALRM, do_nothing);
+            SET(listener, SOL_SOCKET, SO_RCVTIMEO, struct timeval, 0, 100000);
+            TIMED("ppoll", poll(NULL, 0, 100));
+            TIMED("epoll", epoll_wait(epoll_create1(0), (void *)block, 1, 100));
+            TIMED("accept", next_client());
+            TIMED("alarm", (ualarm(100000, 100000), pause(), ualarm(0, 0)));
+            TIMED("deadline", wait_until_soon(&never));
+        }"#,
+    );
+    folder.ok("contrail record guest.elf --stdio --out rec -- 1");
+    for name in ["ppoll", "epoll", "accept", "alarm", "deadline"] {
+        let [began, ended] = ["begins", "ends"].map(|word| {
+            let options = format!("rec --outputs --channel 1 --contains '{name} {word}'");
+            only_event(&folder, &options)["time"].as_str().unwrap().parse::<u64>().unwrap()
+        });
+        assert!(ended - began >= LIMIT_NANOSECONDS, "{name} took {} ns", ended - began);
+    }
+}
+
+#[test]
+fn a_reading_of_the_clock_costs_one_input_and_other_calls_cost_none() {
+    let Program { folder } = Program::build(
+        "static void run(void) { for (int i = 0; i < 500; i++) time(NULL), write(1, block, 1); }",
+    );
+    folder.ok("contrail record guest.elf --stdio --out rec -- 1");
+    let readings = folder.json("contrail events rec --inputs --channel 4294967295 --all --json");
+    assert_eq!(readings["events"].as_array().unwrap().len(), 500);
+}
+
+#[test]
+fn a_step_of_the_wall_clock_moves_only_what_goes_by_the_time_of_day() {
+    let Program { folder } = Program::build(
+        r#"static void tell_the_time(void) {
+            struct timespec steady;
+            clock_gettime(CLOCK_MONOTONIC, &steady);
+            say("%d %d", (int)steady.tv_sec, (int)time(NULL));
+        }
+        static void run(void) {
+            sleep(2), tell_the_time();
+            sleep(2), tell_the_time();
+            clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &(struct timespec){1000}, NULL);
+            tell_the_time();
+        }"#,
+    );
+    let mut traffic = TrafficWriter::new(Vec::new()).unwrap();
+    for (seconds, channel, text) in [
+        (1000, CONTROL_CHANNEL, "setup\n"),
+        (1000, ARGUMENTS_CHANNEL, "guest\0port\0"),
+        (1000, CONTROL_CHANNEL, "run\n"),
+        (1001, CONTROL_CHANNEL, "clock 600000000000\n"),
+        (1002, CONTROL_CHANNEL, "alarm\n"),
+        (1003, CONTROL_CHANNEL, "clock -600000000000\n"),
+        (1004, CONTROL_CHANNEL, "alarm\n"),
+        (1005, CONTROL_CHANNEL, "clock 0\n"),
+    ] {
+        let time = Time(seconds * 1_000_000_000);
+        traffic.write(&Message { time, channel, bytes: text.into() }).unwrap();
+    }
+    folder.write("traffic", traffic.finish().unwrap());
+    folder.ok("contrail record guest.elf --traffic traffic --out rec");
+    assert_eq!(texts(&folder, "--outputs --channel 1"), "1002 1602\n1004 404\n1005 1005\n");
+}
+
+#[test]
+fn a_sockets_timeout_is_inherited_and_keeps_a_call_from_being_restarted() {
+    let source = r#"static void run(void) {
+        SET(listener, SOL_SOCKET, SO_RCVTIMEO, struct timeval, 0, 100000);
+        say("ready");
+        await_events(listener, POLLIN);
+        int client = next_client();
+        report(read(client, block, 1));
+        SET(client, SOL_SOCKET, SO_RCVTIMEO, struct timeval, 300, 0);
+        signal(SIGALRM, do_nothing);
+        ualarm(10000, 10000);
+        report(read(client, block, 1));
+    }"#;
+    let peers = |service: &mut Service| {
+        service.hear(1);
+        service.read_to_end(&service.client(b""));
+        service.hear(2);
+    };
+    check(source, peers, &["ready", "0 bytes, and a clean end", "EAGAIN", "EINTR"]);
+}
+
+#[test]
+fn connect_obeys_its_timeout_and_without_one_is_restarted() {
+    let source = r#"static void tick(int signal) {
+        static int count;
+        if (++count == 3) say("interrupted");
+    }
+    static void run(void) {
+        await_the_test();
+        int hasty = socket(AF_INET, SOCK_STREAM, 0);
+        SET(hasty, SOL_SOCKET, SO_SNDTIMEO, struct timeval, 0, 100000);
+        report(connect_to_backend(hasty));
+        close(hasty);
+        signal(SIGALRM, tick);
+        ualarm(10000, 10000);
+        report(connect_to_backend(socket(AF_INET, SOCK_STREAM, 0)));
+    }"#;
+    let peers = |service: &mut Service| {
+        rustix::net::listen(&service.backend, 0).unwrap();
+        let _filler = TcpStream::connect(service.backend.local_addr().unwrap()).unwrap();
+        service.go_on();
+        service.hear(2);
+        rustix::net::listen(&service.backend, 8).unwrap();
+        service.hear(1);
+    };
+    check(source, peers, &["EINPROGRESS", "interrupted", "0"]);
+}
