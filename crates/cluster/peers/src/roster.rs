@@ -215,6 +215,11 @@ impl Roster {
         Ok(self.etcd.list(MEMBERS_PREFIX).await?.iter().filter_map(member).collect())
     }
 
+    /// `None` if that process is not on the list.
+    pub async fn member(&self, id: PeerId) -> Result<Option<Member>, Error> {
+        Ok(self.etcd.get(&key(id)).await?.as_ref().and_then(member))
+    }
+
     /// The nodes that were members in the last ten minutes or so, and are not now. It reads the whole list.
     pub async fn absent(&self) -> Result<Vec<Member>, Error> {
         let records = self.etcd.list(RECORDS_PREFIX).await?;

@@ -363,6 +363,24 @@ async fn a_query_that_only_ever_loses_coordinators_fails(
     assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
 }
 
+/// The query cannot end while the store is paused.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_whose_lease_has_lapsed_goes_on_if_no_other_has_come() {
+    let site = Site::start(1).await;
+    let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
+    ended(&site.client, &site.client.submit(&recording, &query).await.unwrap().id).await;
+    site.on(GATEWAYS, TestCluster::pause);
+    let id = site.client.submit(&recording, &query).await.unwrap().id;
+    site.on(&["node-0"], TestCluster::pause);
+    let owner = format!("/contrail/owners/{id}");
+    eventually("its lease lapses", async || site.etcd_get(&owner).await.is_none()).await;
+    site.on(GATEWAYS, TestCluster::resume);
+    site.on(&["node-0"], TestCluster::resume);
+    let status = ended(&site.client, &id).await;
+    assert_eq!((status.state, status.attempts), (QueryState::Done, 1));
+    assert_answer(&site.client, &id, &expected).await;
+}
+
 /// Real deaths would not count if the query got further between them, so they are written into its
 /// record. The wait that follows is made an hour long, so that no machine is too slow to show it.
 #[test]

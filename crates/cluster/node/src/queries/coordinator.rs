@@ -250,8 +250,8 @@ impl Coordinator {
     /// Gives up the lease, and stores the trace.
     async fn retire(self) {
         let Coordinator { queries, attempt, ownership, suspect_slot, .. } = self;
-        let Ownership { id, record, lease, .. } = ownership;
-        drop((lease, suspect_slot));
+        let (id, record) = (ownership.id, ownership.record.clone());
+        drop((ownership, suspect_slot));
         queries.parts.leave.run_until_cancelled(queries.save_trace(id, &record, &attempt)).await;
     }
 
@@ -292,7 +292,9 @@ impl Coordinator {
                 {
                     self.promise(summary).await;
                 }
-                if query_store.still_holds(ownership).await == Ok(false) {
+                if query_store.still_holds(ownership).await == Ok(false)
+                    && self.regain().await == Ok(false)
+                {
                     return;
                 }
                 recent.push(&self.attempt.progress());
@@ -313,13 +315,18 @@ impl Coordinator {
             loop {
                 self.queries.parts.health.rely_on_peers();
                 sleep(OWNERSHIP_CHECK_INTERVAL).await;
-                self.attempt.weigh(&ownership.lease, DOUBT_AFTER);
+                self.attempt.weigh(&ownership.lease(), DOUBT_AFTER);
             }
         };
         tokio::select! {
             () = checks => {}
             () = doubts => {}
         }
+    }
+
+    async fn regain(&self) -> Result<bool, ApiError> {
+        let Queries { query_store, leases, parts, .. } = &*self.queries;
+        query_store.regain(&self.ownership, &parts.roster.me().peer, leases.take()).await
     }
 
     /// Returns when another node would probably do better, even with no reader there to say so.
@@ -388,7 +395,7 @@ impl Coordinator {
     }
 
     async fn finish(&self, outcome: Outcome, stored: Option<&StoredAnswer>) {
-        if !self.try_finish(outcome, stored, self.ownership.revision).await {
+        if !self.try_finish(outcome, stored, self.ownership.first_revision).await {
             self.lose_ownership();
         }
     }
@@ -421,7 +428,8 @@ impl Coordinator {
         loop {
             match self.queries.query_store.finish(ownership, &record, stored, joins_served).await {
                 Ok(true) => break,
-                Err(error) if ownership.lease.confirmed_within(DOUBT_AFTER * 4) => {
+                Ok(false) if self.regain().await == Ok(true) => {}
+                Err(error) if ownership.lease().confirmed_within(DOUBT_AFTER * 4) => {
                     tracing::warn!(%error, "cannot save the query's end yet");
                     sleep(WRITE_RETRY_PAUSE).await;
                 }

@@ -52,6 +52,10 @@ pub(super) struct Advance {
 pub(super) struct RecentAdvances(VecDeque<Advance>);
 
 impl FailureHistory {
+    pub(super) fn holder(&self) -> Option<PeerId> {
+        self.holder
+    }
+
     pub(super) fn lost(&self) -> &[PeerId] {
         &self.lost
     }

@@ -57,7 +57,7 @@ pub(super) async fn end_link<Finish: Future<Output = bool>, Look: Future<Output 
     has_graph: impl Fn() -> Look,
 ) -> LinkEnd {
     // The attempt has seen the graph, and began at this revision.
-    let mut joins_served = ownership.revision;
+    let mut joins_served = ownership.first_revision;
     while !finish(joins_served).await {
         match query_store.last_join(ownership).await {
             Ok(last_join) if last_join > joins_served => joins_served = last_join,

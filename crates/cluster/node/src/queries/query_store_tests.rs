@@ -76,20 +76,20 @@ impl Bench {
         let seen = self.query_store.preconditions(&record).await.unwrap();
         let revision =
             self.query_store.create(id, &record, (&self.peer, &lease), &seen).await.unwrap()?;
-        Some(Ownership { id, record, revision, lease })
+        Some(Ownership::new(id, record, revision, lease))
     }
 
     /// What a paused member of etcd does when it wakes.
     async fn create_again(&self, ownership: &Ownership) -> Option<i64> {
         let seen = self.query_store.preconditions(&ownership.record).await.unwrap();
         self.query_store
-            .create(ownership.id, &ownership.record, (&self.peer, &ownership.lease), &seen)
+            .create(ownership.id, &ownership.record, (&self.peer, &ownership.lease()), &seen)
             .await
             .unwrap()
     }
 
     async fn finish(&self, ownership: &Ownership) -> bool {
-        self.finish_having_served(ownership, ownership.revision).await
+        self.finish_having_served(ownership, ownership.revision()).await
     }
 
     async fn finish_having_served(&self, ownership: &Ownership, joins_served: i64) -> bool {
@@ -113,7 +113,7 @@ impl Bench {
 async fn a_repeated_save_is_recognised_and_revives_nothing() {
     let bench = Bench::start().await;
     let ownership = bench.create("key").await.unwrap();
-    assert_eq!(bench.create_again(&ownership).await, Some(ownership.revision));
+    assert_eq!(bench.create_again(&ownership).await, Some(ownership.revision()));
     assert!(bench.create("key").await.is_none());
     assert!(bench.finish(&ownership).await);
     assert_eq!(bench.create_again(&ownership).await, None);
@@ -162,15 +162,49 @@ async fn one_successor_wins_and_the_old_owner_is_fenced_though_its_lease_lives()
         query_store.take_over(&seen, &old.record, (&bench.peer, &rival)).await.unwrap(),
         None
     );
-    let new = Ownership { id: old.id, record: old.record.clone(), revision, lease };
+    let new = Ownership::new(old.id, old.record.clone(), revision, lease);
 
     query_store.release(&old, &old.record).await.unwrap();
     assert!(!bench.finish(&old).await && !query_store.still_holds(&old).await.unwrap());
     assert_eq!(bench.state(&new).await, QueryState::Running);
     assert_eq!(query_store.orphans().await.unwrap(), []);
-    bench.etcd.revoke(new.lease.id()).await.unwrap();
+    bench.etcd.revoke(new.lease().id()).await.unwrap();
     assert_eq!(query_store.orphans().await.unwrap(), [new.id]);
     assert!(!bench.finish(&new).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owner_regains_a_lapsed_key_unless_its_job_has_been_taken_or_cancelled() {
+    let bench = Bench::start().await;
+    let (query_store, me) = (&bench.query_store, &bench.peer);
+    let lapsed = async |user: &str| {
+        let job = Job::Query(Question::new(RECORDING, Query::default()));
+        let mut record = Record::new(user.into(), idempotency_key(user, b"key"), job);
+        record.failures.pass_to(me.id);
+        let ownership = bench.save(record).await.unwrap();
+        bench.etcd.revoke(ownership.lease().id()).await.unwrap();
+        (query_store.read(ownership.id).await.unwrap(), ownership)
+    };
+    let regains = async |ownership: &Ownership| {
+        query_store.regain(ownership, me, async { Ok(bench.lease().await) }).await.unwrap()
+    };
+    let rival = bench.lease().await;
+
+    let (seen, first) = lapsed("ann").await;
+    assert!(regains(&first).await);
+    assert_eq!(query_store.take_over(&seen, &seen.record, (me, &rival)).await, Ok(None));
+    assert!(bench.finish(&first).await && !regains(&first).await);
+
+    let (seen, cancelled) = lapsed("bob").await;
+    query_store.overrule(&seen, &seen.record.cancelled_by("bob", None).unwrap()).await.unwrap();
+    assert!(!regains(&cancelled).await);
+
+    // The successor's lease lapses too, and it ran on the same node.
+    let (seen, taken) = lapsed("cy").await;
+    let next = Record { attempts: seen.record.attempts + 1, ..seen.record.clone() };
+    query_store.take_over(&seen, &next, (me, &rival)).await.unwrap().unwrap();
+    bench.etcd.revoke(rival.id()).await.unwrap();
+    assert!(!regains(&taken).await && !bench.finish(&taken).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -179,7 +213,7 @@ async fn of_joining_a_link_and_ending_it_as_done_only_the_first_counts() {
     let (query_store, record) =
         (&bench.query_store, Record::link("ann".into(), RECORDING, Policy::Data));
     let link = bench.save(record.clone()).await.unwrap();
-    let mut joins_served = link.revision;
+    let mut joins_served = link.revision();
     for _ in 0..2 {
         query_store.join_link(link.id, &record).await.unwrap();
         assert!(!bench.finish_having_served(&link, joins_served).await);
@@ -265,7 +299,7 @@ async fn a_link_that_did_not_fit_is_remembered_until_another_of_its_graph_has_en
         .record
         .ended(Outcome::Failed(ApiError::new(ErrorCode::OverBudget, "")), None)
         .unwrap();
-    assert_eq!(query_store.finish(&failed, &record, None, failed.revision).await, Ok(true));
+    assert_eq!(query_store.finish(&failed, &record, None, failed.revision()).await, Ok(true));
     assert_eq!(query_store.last_link_did_not_fit(&link(Policy::Index)).await, Ok(true));
     assert_eq!(query_store.last_link_did_not_fit(&link(Policy::Data)).await, Ok(false));
     bench.finish(&bench.save(link(Policy::Index)).await.unwrap()).await;
@@ -299,7 +333,7 @@ async fn an_ending_or_a_cancellation_that_is_sent_twice_is_known_to_be_saved() {
     let seen = query_store.read(cancelled.id).await.unwrap();
     let cancellation = seen.record.cancelled_by("ann", None).unwrap();
     for _copy in 0..2 {
-        assert_eq!(query_store.finish(&failing, &ending, None, failing.revision).await, Ok(true));
+        assert_eq!(query_store.finish(&failing, &ending, None, failing.revision()).await, Ok(true));
         assert_eq!(query_store.overrule(&seen, &cancellation).await, Ok(true));
     }
     let rival = seen.record.cancelled_by("bob", None).unwrap();

@@ -203,7 +203,7 @@ impl Queries {
         let revision = self.saves.in_turn(save, seen).await?;
         let (origin, status) = (record.origin(), record.status(id));
         self.note_acceptance(&record);
-        self.coordinate(Ownership { id, record, revision, lease }, Start::Admitted(run));
+        self.coordinate(Ownership::new(id, record, revision, lease), Start::Admitted(run));
         self.origins.insert(id, origin).await;
         Ok(status)
     }

@@ -1,9 +1,12 @@
 //! Becoming the coordinator of a saved job that has none, or of a query whose answer is lost.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode};
-use tokio::time::sleep;
+use contrail_engine::QueryId;
+use contrail_peers::PeerId;
+use tokio::time::{sleep, timeout};
 
 use super::Queries;
 use super::coordinator::Start;
@@ -13,6 +16,11 @@ use super::setbacks::PAUSE_MIN;
 use super::state::Outcome;
 use crate::stored::unavailable;
 
+/// What the lease and a reaper's round leave of the 3 s in which a dead machine's queries must move.
+const HOLDER_TIMEOUT: Duration = Duration::from_millis(150);
+/// Over two of a coordinator's checks of its ownership.
+const HOLDER_HEAD_START: Duration = Duration::from_secs(1);
+
 impl Queries {
     /// Whether it worked, or somebody else was quicker, shows when the caller looks again.
     pub(super) async fn adopt(self: &Arc<Self>, snapshot: QuerySnapshot) -> Result<(), ApiError> {
@@ -21,6 +29,13 @@ impl Queries {
             return Err(unavailable("this node is leaving"));
         }
         let Some(record) = saved.taken_by(roster.me()) else { return Ok(()) };
+        if let Some(holder) = saved.failures.holder().filter(|_| snapshot.owner.is_none()) {
+            if holder == roster.me().peer.id && self.attempt(id).is_some_and(|it| it.is_running()) {
+                // It is about to write its key again, or else to let go.
+                return Ok(());
+            }
+            self.give_way_to(holder, id).await?;
+        }
         let has_failed_here =
             saved.failures.prefers_another_node() && saved.coordinator == roster.me().view.name;
         if !self.find_workers(saved.recording(), saved.policy()).await? || has_failed_here {
@@ -49,7 +64,18 @@ impl Queries {
             let repairing = record.state.is_repairing();
             tracing::info!(query = %id, from, attempt, repairing, "took over");
             self.metrics.taken_over.inc();
-            self.coordinate(Ownership { id, record, revision, lease }, Start::Resumed(slot));
+            self.coordinate(Ownership::new(id, record, revision, lease), Start::Resumed(slot));
+        }
+        Ok(())
+    }
+
+    /// A coordinator that is still at work, though its lease has lapsed, gets time to write its key again.
+    async fn give_way_to(&self, holder: PeerId, id: QueryId) -> Result<(), ApiError> {
+        if let Some(member) = self.parts.roster.member(holder).await.map_err(unavailable)? {
+            let inspection = self.parts.dialer.inspect(&member.peer, id.to_string());
+            if let Ok(Ok(_)) = timeout(HOLDER_TIMEOUT, inspection).await {
+                sleep(HOLDER_HEAD_START).await;
+            }
         }
         Ok(())
     }

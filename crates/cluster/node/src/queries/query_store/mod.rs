@@ -7,6 +7,7 @@
 mod debts;
 mod expiry;
 mod keys;
+mod ownership;
 
 use std::collections::{HashMap, HashSet};
 
@@ -27,6 +28,7 @@ use self::keys::{
     ended_prefix, id_in, id_under, key, large_prefix, past_links_prefix, read_key, running_prefix,
 };
 pub(super) use self::keys::{idempotency_key, link_key, trace_name};
+pub(super) use self::ownership::Ownership;
 use super::failures::{Advance, FailureHistory};
 use super::record::{Job, Record, Share};
 use super::sinks::Division;
@@ -77,14 +79,6 @@ pub(super) struct Owner {
     pub(super) peer: Peer,
     #[serde(skip)]
     revision: i64,
-}
-
-/// The right to write about one query, until somebody takes it.
-pub(super) struct Ownership {
-    pub(super) id: QueryId,
-    pub(super) record: Record,
-    pub(super) revision: i64,
-    pub(super) lease: Lease,
 }
 
 pub(super) struct StoredAnswer {
@@ -393,13 +387,6 @@ impl QueryStore {
         Ok(ours.map(KeyValue::mod_revision))
     }
 
-    pub(super) async fn still_holds(&self, ownership: &Ownership) -> Result<bool, ApiError> {
-        Ok(self
-            .owner(ownership.id)
-            .await?
-            .is_some_and(|owner| owner.revision == ownership.revision))
-    }
-
     /// The mark has a key of its own, so that moving it spoils nobody's snapshot of the record.
     pub(super) async fn save_mark(
         &self,
@@ -590,7 +577,7 @@ pub(crate) fn unknown_query(id: impl std::fmt::Display) -> ApiError {
 }
 
 fn fence(ownership: &Ownership) -> Compare {
-    Compare::mod_revision(key(OWNERS, ownership.id), CompareOp::Equal, ownership.revision)
+    Compare::mod_revision(key(OWNERS, ownership.id), CompareOp::Equal, ownership.revision())
 }
 
 /// Saves a new query that is done already. It has no effect if the query's key is taken, or if
