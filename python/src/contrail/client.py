@@ -121,19 +121,20 @@ class Client:
 
 
 def _whole(pages: Iterator[dict[str, Any]]) -> Iterator[dict[str, Any]]:
-    failures, has_searched = [], False
+    failures, code, has_searched = [], "", False
     for page in pages:
         has_searched |= page["recording"] is not None
         if start := KeptFrom.in_json(page["recording"] or {}):
             warnings.warn(f"{page['recording']['name']}: {start}", stacklevel=2)
-        if page["recording"] and page["recording"]["unfinished"]:
+        if "unsaved_after" in page and not page["failure"]:
             name = page["recording"]["name"]
             warnings.warn(f"{name} is searched only as far as it has been saved.", stacklevel=2)
         if page["failure"]:
             failures.append(f"\n  {page['recording']['name']}: {page['failure']['message']}")
+            code = code or page["failure"]["code"]
         yield page
     if failures:
-        raise ContrailError("bad_recording", "these were not searched:" + "".join(failures))
+        raise ContrailError(code, "these were not searched:" + "".join(failures))
     if not has_searched:
         raise ContrailError("unknown_recording", "no recording fits, so nothing was searched")
 

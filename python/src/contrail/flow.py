@@ -9,7 +9,6 @@ from contrail.sifting import await_answer, sifted_events, sifted_groups
 from contrail.transport import ContrailError, Transport
 from contrail.values import Event, Grouping, KeptFrom, Policy
 
-UNFOLLOWED_FATES = ("not_followed", "unsaved", "expired")
 
 
 class Leg(NamedTuple):
@@ -43,7 +42,7 @@ class Flow:
 
     @property
     def complete(self) -> bool:
-        """False if the fate of some leg is `not_followed`, `unsaved` or `expired`."""
+        """False if it may go on from some leg. That leg's `told` then says NOT FOLLOWED."""
         return bool(self._summary["complete"])
 
     @property
@@ -104,7 +103,7 @@ class Flow:
         self, contains: str | bytes, search: Search, partial: bool
     ) -> tuple[str, dict[str, Any]]:
         if not self.complete and not partial:
-            reasons = " ".join(leg.told for leg in self.legs if leg.fate in UNFOLLOWED_FATES)
+            reasons = " ".join(leg["told"] for leg in self._summary["legs"] if leg.get("in_doubt"))
             raise ContrailError("incomplete_flow", f"{reasons} `partial=True` gives the rest.")
         params = {"side": self._side, "partial": partial, **search_parameters(contains, search)}
         return f"/v1/queries/{self.id}/events", params

@@ -26,6 +26,9 @@ class EventIndex:
         facts = transport.call("GET", self._path)["facts"]
         events, size = int(facts[f"{side}s"]), int(facts[f"{side}_bytes"])
         self._end = events, (size if grain == "byte" else events)
+        kept = facts.get("kept_from", {})
+        first, position = int(kept.get(side, 0)), int(kept.get(f"{side}_position", 0))
+        self._start = first, (position if grain == "byte" else first)
         self._events: list[Event] = []
         self._starts: list[int] = []
 
@@ -39,12 +42,12 @@ class EventIndex:
             first = end + 1
 
     def holding(self, identity: int) -> Event:
-        if not 0 <= identity < self._end[1]:
+        if not self._start[1] <= identity < self._end[1]:
             raise LookupError(f"no {self._side} holds {identity}")
         for request in count():
             # The nearest known events bound the search: a number and an identity on either side.
             place = bisect_right(self._starts, identity)
-            low, high = (0, 0), self._end
+            low, high = self._start, self._end
             if place < len(self._events):
                 high = self._events[place].number, self._starts[place]
             if place > 0:

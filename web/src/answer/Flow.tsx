@@ -32,13 +32,17 @@ export function Flow({ status }: { status: QueryStatus }) {
   if (!flow.legs.length) {
     return <Notice title={`The flow reaches no ${side}`}>Another policy may follow more.</Notice>;
   }
+  const crossed = flow.legs.filter(({ fate }) => fate === "crossed");
+  const entered = flow.recordings.filter(
+    ({ name }, index) => index === 0 || crossed.some((leg) => leg.into_name === name),
+  );
   return (
     <>
       {!flow.complete && (
         <Notice title="This is only a part of the flow">
           The legs that were NOT FOLLOWED say why.
           {flow.legs.some(({ fate }) => fate === "unsaved") &&
-            " Ask again once the runs are saved."}
+            " If those runs are still being recorded, ask again later."}
         </Notice>
       )}
       <section className="panel legs" aria-label="Legs">
@@ -51,7 +55,7 @@ export function Flow({ status }: { status: QueryStatus }) {
       <div className="row">
         <p className="dim facts grows">
           Through{" "}
-          {flow.recordings.map(({ id, name, unfinished, kept_from }, index) => (
+          {entered.map(({ id, name, unfinished, kept_from }, index) => (
             <span key={id}>
               {index > 0 && ", "}
               <a href={link(`/recordings/${id}`)}>{name}</a>

@@ -113,8 +113,8 @@ function Coverage({ pages, found }: { pages: Page[]; found: number }) {
   );
   if (!recordings.size) return <Notice title="No recording fits">So nothing was searched.</Notice>;
   const failed = pages.filter((page) => page.failure);
-  const caveat = (words: string, holds: (recording: Schemas["RecordingName"]) => unknown) => {
-    const names = [...recordings.values()].filter(holds).map((one) => one.name);
+  const caveat = (words: string, holds: (page: Page) => unknown) => {
+    const names = [...new Set(pages.filter(holds).map((page) => page.recording?.name))];
     return names.length > 0 && `${words}: ${names.join(", ")}. `;
   };
   const last = pages.at(-1);
@@ -126,11 +126,11 @@ function Coverage({ pages, found }: { pages: Page[]; found: number }) {
         {last?.next
           ? `so far. The search has come to number ${recordings.size} of ${all}.`
           : `in ${failed.length ? `${recordings.size - failed.length} of` : "all of"} ${all}.`}{" "}
-        {caveat("Searched only as far as they have been saved", (one) => one.unfinished)}
-        {caveat("The starts of these have expired", (one) => one.kept_from)}
+        {caveat("Searched only as far as they have been saved", (page) => page.unsaved_after)}
+        {caveat("The starts of these have expired", (page) => page.expired_before)}
       </p>
       {failed.map(({ recording, failure }) => (
-        <Notice key={recording?.id} title={`${recording?.name} was not searched`}>
+        <Notice key={recording?.name} title={`${recording?.name} was not searched`}>
           {failure?.message}
         </Notice>
       ))}

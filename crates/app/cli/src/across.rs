@@ -1,21 +1,18 @@
 //! `--across`: following a flow into other recorded services, and printing where it went.
 
-use std::{
-    collections::HashMap,
-    io::Write,
-    path::PathBuf,
-    time::{Duration, SystemTime},
-};
+use std::{collections::HashMap, io::Write, path::PathBuf};
 
 use anyhow::{Context, anyhow, bail};
-use contrail_api::{Across, Direction, ErrorCode, Fate, FlowSummary, RecordingName, not_followed};
+use contrail_api::{
+    Across, Direction, ErrorCode, Fate, FlowLeg, FlowSummary, RecordingName, not_followed,
+    unix_nanoseconds,
+};
 use contrail_client::Client;
 use contrail_flows::{
-    Chosen, Flow, Outline, SKEW_NANOSECONDS, Scope, Service, SiftedPart, Site, Totals, far_side,
-    latest_time_asked,
+    Chosen, Demand, Flow, Outline, Scope, SiftedPart, Site, Totals, far_side, latest_time_asked,
 };
-use contrail_query::{Query, Range, sets::Block};
-use contrail_recording::{Ending, Recording, RecordingId, Side};
+use contrail_query::{Query, sets::Block};
+use contrail_recording::{Recording, RecordingId, Side};
 use contrail_views::Sifting;
 use serde_json::{Value, json};
 use tokio::{runtime::Handle, task::block_in_place};
@@ -30,11 +27,6 @@ use crate::{
     target::Target,
     words::counted,
 };
-
-/// A recorder saves into its folder about once a second.
-const FOLDER_LAG: Duration = Duration::from_secs(2);
-/// By then, a folder also has what followed from an event at once.
-const FOLDER_WAIT_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Across services")]
@@ -87,17 +79,8 @@ impl Options {
         let Some((client, id)) = target.on_cluster().await? else {
             let recording = target.open().await?;
             let times = filter.term(&recording).await?.time;
-            let (mut folders, mut others) = self.open_folders(target, local).await?;
-            if others.iter().any(|other| other.unsaved.is_some()) {
-                let asked = block_in_place(|| latest_time_asked(&recording, &query, direction))?;
-                let age = since_1970().abs_diff(Duration::from_nanos(asked));
-                if let Some(wait) = FOLDER_WAIT_MAX.checked_sub(age) {
-                    tokio::time::sleep(wait).await;
-                    (folders, others) = self.open_folders(target, local).await?;
-                }
-            }
-            let scope = Scope::new(direction, query.policy, times, others[0], others);
-            let scope = scope.map_err(bad_input)?;
+            let demand = Demand { direction, times, asked_at: unix_nanoseconds() };
+            let (folders, scope) = self.open_folders(target, demand, &query, local).await?;
             return block_in_place(|| folders.follow(&scope, query, self.crossings));
         };
         if local.sequential {
@@ -114,12 +97,13 @@ impl Options {
         followed.with_context(|| format!("query {id}"))
     }
 
-    /// The first of the services is the target's.
     async fn open_folders<'a>(
         &self,
         target: &Target,
+        demand: Demand,
+        query: &Query,
         local: &'a Local,
-    ) -> anyhow::Result<(Folders<'a>, Vec<Service>)> {
+    ) -> anyhow::Result<(Folders<'a>, Scope)> {
         self.labels.expect_none()?;
         let own = PathBuf::from(target.as_typed()).canonicalize()?;
         let pattern = self.among.as_ref().map_or_else(|| own.with_file_name("*"), PathBuf::from);
@@ -128,32 +112,29 @@ impl Options {
             return Err(bad_input(anyhow!("no folder of a recording fits {}", pattern.display())));
         }
         others.retain(|other| other.canonicalize().is_ok_and(|other| other != own));
-        let (mut targets, mut services) = (HashMap::new(), Vec::new());
-        let saved_until = since_1970().saturating_sub(FOLDER_LAG).as_nanos() as u64;
+        let asked = target.open().await?;
+        let needed = demand.time_to_save(block_in_place(|| latest_time_asked(&asked, query))?);
+        let (mut targets, mut services, mut unopened) = (HashMap::new(), Vec::new(), Vec::new());
         for path in [own].into_iter().chain(others) {
-            let opened = match services.is_empty() {
-                true => target.open().await,
-                false => Run::Folder(path.clone()).open().await,
+            let (recording, span) = match Run::Folder(path.clone()).open(needed).await {
+                Ok(opened) => opened,
+                Err(error) if services.is_empty() => return Err(error),
+                Err(error) => {
+                    say!("warning: {}; it is left out", output::escaped(&format!("{error:#}")));
+                    // One that the user may not read counts as absent.
+                    unopened
+                        .extend(path.read_dir().is_ok().then(|| many::times_of_unopened(&path)));
+                    continue;
+                }
             };
-            let Ok(recording) = opened.inspect_err(|error| {
-                say!("warning: {}; it is left out", output::escaped(&format!("{error:#}")))
-            }) else {
-                continue;
-            };
-            let (first, last) = recording.time_span().await?.unwrap_or_default();
-            let (id, times) = (recording.id(), Range { first: first.0, last: last.0 });
-            let mut service = Service::new(id, times);
-            if !services.is_empty() {
-                let is_unfinished = recording.facts().end == Ending::CutShort;
-                service.unsaved =
-                    is_unfinished.then_some(Range { first: saved_until, last: u64::MAX });
-                let before = Range { first: 0, last: times.first.saturating_add(SKEW_NANOSECONDS) };
-                service.expired = (!recording.start().is_zero()).then_some(before);
-            }
-            services.push(service);
-            targets.entry(id).or_insert((Target::of_folder(path, recording.clone()), recording));
+            // The folders' recorders share this host's clock, so no earlier look is needed to rule out skew.
+            services.push(demand.service(recording.id(), span, None));
+            let target = Target::of_folder(path, recording.clone());
+            targets.entry(recording.id()).or_insert((target, recording));
         }
-        Ok((Folders { targets, local, runtime: Handle::current() }, services))
+        let scope = Scope::new(demand.direction, query.policy, demand.times, services[0], services);
+        let scope = scope.map_err(bad_input)?.with_newcomers(&unopened);
+        Ok((Folders { targets, local, runtime: Handle::current() }, scope))
     }
 }
 
@@ -205,6 +186,7 @@ impl Followed {
         let mut summary = client.flow(query).await?;
         drop(spinner);
         let flow = Flow::from_api(&mut summary).map_err(anyhow::Error::msg)?;
+        let first = first.filter(|it| flow.recordings.first() == Some(&it.id()));
         let open = |name| open_unless_gone(client, name);
         let others = summary.recordings.iter().skip(first.iter().len()).map(open);
         let others = futures::future::try_join_all(others).await?;
@@ -274,11 +256,14 @@ impl Followed {
         legs.iter().try_for_each(|leg| output::line(&leg.told))?;
         self.check_kept(side)?;
         let (totals, parts) = self.sift(side, sifting)?;
+        let is_entered = |it: &&RecordingName| {
+            self.flow.parts.iter().any(|part| part.recording.to_string() == it.id)
+        };
         output::line(format!(
             "\n{verb} {} of {} under policy {policy}, through {}.\n{}",
             counted(totals.bytes, "byte"),
             counted(totals.events, noun(side)),
-            counted(recordings.len() as u64, "recording"),
+            counted(recordings.iter().filter(is_entered).count() as u64, "recording"),
             not_followed(policy),
         ))?;
         found::print_matching(side, &totals, sifting, parts, style)?;
@@ -317,16 +302,19 @@ impl Followed {
     }
 
     fn check_complete(&self) -> anyhow::Result<()> {
-        let reason = |fate| match fate {
+        let reason = |leg: &FlowLeg| match leg.fate {
             Fate::NotFollowed => Some("it crosses too many times; --from or --to shortens it"),
             Fate::Unsaved => Some(
-                "a run that it may go on in has not been saved so far; ask again later, or leave that \
-                 out with --among or --to",
+                "a run that it may go on in has not been saved so far; ask again later if that is \
+                 still being recorded, or leave it out with --among or --to",
             ),
+            Fate::Expired if leg.events.0 == 0 => {
+                Some("it may begin in a part of a run that has expired; --from leaves that out")
+            }
             Fate::Expired => Some("the opening of a connection has expired"),
-            _ => None,
+            _ => leg.in_doubt.then_some("the other end of a connection could not be told"),
         };
-        match self.flow.parts.iter().find_map(|part| reason(part.fate)) {
+        match self.summary.legs.iter().find_map(reason) {
             Some(reason) => bail!("this is only a part of the flow, since {reason}"),
             None => Ok(()),
         }
@@ -338,16 +326,14 @@ async fn open_unless_gone(
     name: &RecordingName,
 ) -> anyhow::Result<Option<Recording>> {
     use ErrorCode::{Forbidden, LengthExpired, UnknownRecording};
-    let opened = Run::OnCluster(client.clone(), name.clone()).open().await;
+    let id = name.id.parse().map_err(anyhow::Error::msg)?;
+    let opened = Recording::open(client.recording_store(id)).await;
+    let opened = opened.with_context(|| format!("cannot open {}", name.name));
     if opened.is_err()
-        && let Err(refusal) = client.recording(name.id.parse().map_err(anyhow::Error::msg)?).await
+        && let Err(refusal) = client.recording(id).await
         && matches!(refusal.code(), Some(LengthExpired | UnknownRecording | Forbidden))
     {
         return Ok(None);
     }
     opened.map(Some)
-}
-
-fn since_1970() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -30,6 +30,7 @@ mod output;
 mod pair_file;
 mod printer;
 mod progress;
+mod pulse;
 mod recording_folder;
 mod remote;
 mod sandbox;

@@ -3,11 +3,22 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use contrail_api::{RecordingFilter, RecordingName, fits_pattern};
-use contrail_client::Client;
-use contrail_recording::{MANIFEST_NAME, Recording};
+use contrail_api::{
+    KnownSpan, Lifetime, Newcomer, RecordingFilter, RecordingList, RecordingName,
+    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, fits_pattern,
+};
+use contrail_client::{Client, Method};
+use contrail_query::Range;
+use contrail_recording::{Error, Recording};
+use tokio::time::{Instant, sleep};
 
-use crate::{exit::bad_input, finding::Home, values};
+use crate::{
+    exit::bad_input,
+    finding::Home,
+    pulse::{self, PULSE_NAME},
+    recording_folder::has_save,
+    values,
+};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Labels {
@@ -19,7 +30,8 @@ pub(crate) struct Labels {
 /// A recording that has yet to be opened.
 pub(crate) enum Run {
     Folder(PathBuf),
-    OnCluster(Client, RecordingName),
+    /// The ID is empty if the run has saved nothing.
+    OnCluster(Client, RecordingName, KnownSpan),
 }
 
 impl Labels {
@@ -41,36 +53,87 @@ impl Run {
     pub(crate) fn name(&self) -> String {
         match self {
             Run::Folder(path) => path.file_name().unwrap_or_default().to_string_lossy().into(),
-            Run::OnCluster(_, name) => name.name.clone(),
+            Run::OnCluster(_, name, _) => name.name.clone(),
         }
     }
 
     pub(crate) fn home(&self) -> Home {
         match self {
             Run::Folder(path) => Home::Folder(path.clone()),
-            Run::OnCluster(client, _) => Home::Cluster(client.clone()),
+            Run::OnCluster(client, ..) => Home::Cluster(client.clone()),
         }
     }
 
-    pub(crate) async fn open(&self) -> anyhow::Result<Recording> {
-        let opened = match self {
-            Run::Folder(path) => Recording::open_folder(path),
-            Run::OnCluster(client, name) => {
-                let id = name.id.parse().map_err(anyhow::Error::msg)?;
-                Recording::open(client.recording_store(id)).await
+    /// `needed` is the latest time that matters.
+    pub(crate) async fn open(&self, needed: u64) -> anyhow::Result<(Recording, KnownSpan)> {
+        let open = async {
+            match self {
+                Run::Folder(path) => open_folder(path, needed).await,
+                Run::OnCluster(_, name, _) if name.id.is_empty() => Err(anyhow!(Newcomer::PROBLEM)),
+                Run::OnCluster(client, name, span) => {
+                    let id = name.id.parse().map_err(anyhow::Error::msg)?;
+                    Ok((Recording::open(client.recording_store(id)).await?, *span))
+                }
             }
         };
-        opened.with_context(|| format!("cannot open {}", self.name()))
+        open.await.with_context(|| format!("cannot open {}", self.name()))
     }
 }
 
-/// Each at its newest length, the earliest first.
+/// Each at its newest length, the earliest first. It waits for the runs that are about to save `needed`.
 pub(crate) async fn on_cluster(
     client: &Client,
     filter: &RecordingFilter,
+    needed: u64,
 ) -> anyhow::Result<Vec<Run>> {
-    let claims = filter.runs_among(client.recordings().await?);
-    Ok(claims.iter().map(|claim| Run::OnCluster(client.clone(), claim.into())).collect())
+    let deadline = Instant::now() + SAVES_WAIT_MAX;
+    loop {
+        let RecordingList { recordings, newcomers } =
+            client.json(|node| node.request(Method::GET, "/v1/recordings")).await?;
+        filter.check_unit(&recordings).map_err(bad_input)?;
+        let saved =
+            filter.runs_among(recordings).into_iter().map(|(it, span)| ((&it).into(), span));
+        let newcomers = newcomers.iter().filter(|it| filter.fits_newcomer(it));
+        let newcomers = newcomers.map(|it| (it.into(), KnownSpan::of_newcomer(it.times())));
+        let runs = Vec::from_iter(saved.chain(newcomers));
+        if Instant::now() >= deadline || !runs.iter().any(|(_, span)| span.is_about_to_save(needed))
+        {
+            let run = |(name, span)| Run::OnCluster(client.clone(), name, span);
+            return Ok(runs.into_iter().map(run).collect());
+        }
+        sleep(SAVES_POLL_PERIOD).await;
+    }
+}
+
+/// When the run of a folder that cannot be opened may have had events.
+pub(crate) fn times_of_unopened(folder: &Path) -> Range {
+    let Lifetime { began, over_by, .. } = pulse::lifetime(folder, Default::default());
+    Range { first: began.unwrap_or(0), last: over_by.unwrap_or(u64::MAX) }
+}
+
+/// If the folder's run is idle, this waits for its pulse to pass `needed`. A busy run's next length
+/// may be half a minute away.
+async fn open_folder(path: &Path, needed: u64) -> anyhow::Result<(Recording, KnownSpan)> {
+    let recording = match Recording::open_folder(path) {
+        Err(Error::Missing) => return Err(anyhow!(Newcomer::PROBLEM)),
+        opened => opened?,
+    };
+    let look = || pulse::lifetime(path, recording.facts().instructions);
+    let (mut lifetime, deadline) = (look(), Instant::now() + SAVES_WAIT_MAX);
+    loop {
+        let span = KnownSpan::of_recording(&recording, lifetime).await?;
+        if lifetime.idle_until.is_none()
+            || !span.is_about_to_save(needed)
+            || Instant::now() >= deadline
+        {
+            return Ok((recording, span));
+        }
+        sleep(SAVES_POLL_PERIOD).await;
+        lifetime = look();
+        if lifetime.idle_until.is_none() {
+            return Ok((recording, span));
+        }
+    }
 }
 
 /// In the order of their names. Only the last part of `pattern` may have a `*`.
@@ -82,10 +145,10 @@ pub(crate) fn folders(pattern: &Path) -> anyhow::Result<Vec<PathBuf>> {
     for entry in entries.map_err(bad_input)? {
         let entry = entry?;
         // A folder that cannot be entered may be a recording, and the user must hear of it.
-        let may_be_recording =
-            entry.path().is_dir() && entry.path().join(MANIFEST_NAME).try_exists().unwrap_or(true);
+        let path = entry.path();
+        let may_be_recording = path.is_dir() && (has_save(&path) || path.join(PULSE_NAME).exists());
         if fits_pattern(&wanted, &entry.file_name().to_string_lossy()) && may_be_recording {
-            found.push(entry.path());
+            found.push(path);
         }
     }
     found.sort();

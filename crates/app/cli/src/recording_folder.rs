@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow};
 use contrail_recording::{Error, INTERIM_NAME, MANIFEST_NAME, WRITER_LOCK_NAME};
 use object_store::ObjectStore;
 
-use crate::{exit::bad_input, files::NewFolders};
+use crate::{exit::bad_input, files::NewFolders, pulse::PULSE_NAME};
 
 const CHUNKS_NAME: &str = "chunks";
 const SAVE_NAMES: [&str; 2] = [INTERIM_NAME, MANIFEST_NAME];
@@ -39,6 +39,7 @@ impl RecordingFolder {
         let folder = RecordingFolder { path: path.into(), owns_chunks, _lock: lock, _made: made };
         // The lock's last holder may have finished since the first look.
         refuse_a_recording(path)?;
+        _ = fs::remove_file(path.join(PULSE_NAME));
         Ok(folder)
     }
 
@@ -50,7 +51,7 @@ impl RecordingFolder {
 impl Drop for RecordingFolder {
     fn drop(&mut self) {
         // Chunks without a manifest are harmless, but they may be what has filled the disk.
-        if self.owns_chunks && !SAVE_NAMES.iter().any(|name| exists(&self.path.join(name))) {
+        if self.owns_chunks && !has_save(&self.path) {
             _ = fs::remove_dir_all(self.path.join(CHUNKS_NAME));
         }
         _ = fs::remove_file(self.path.join(WRITER_LOCK_NAME));
@@ -60,6 +61,11 @@ impl Drop for RecordingFolder {
 /// Whether `path` has a recording, or what an interrupted command has left of one.
 pub(crate) fn has_recording(path: &Path) -> bool {
     path.is_dir() && SAVE_NAMES.iter().chain([&CHUNKS_NAME]).any(|name| exists(&path.join(name)))
+}
+
+/// True unless it is known to have none.
+pub(crate) fn has_save(path: &Path) -> bool {
+    SAVE_NAMES.iter().any(|name| exists(&path.join(name)))
 }
 
 fn refuse_a_recording(path: &Path) -> Result<(), Error> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use contrail_api::{KeptFrom, RecordingFilter, RunFacts};
+use contrail_api::{KeptFrom, KnownSpan, RecordingFilter, RunFacts, SavedRecording};
 use contrail_client::Client;
 use contrail_query::{Query, Row, canonical_text, sets};
 use contrail_recording::{Ending, Recording, RecordingId};
@@ -14,9 +14,9 @@ use crate::{
     cluster::Cluster,
     exit::bad_input,
     finding::Home,
-    listing::Filter,
     local::{GraphStore, Local, Question},
     many::{self, Labels, Run},
+    pulse,
     recording_folder::has_recording,
     remote::{self, DeliverBlocks},
 };
@@ -52,13 +52,15 @@ impl Target {
         self.as_typed().contains('*') && !self.recording.is_dir()
     }
 
-    /// The recordings that a pattern stands for. There is at least one.
-    pub(crate) async fn runs(&self, labels: &Labels, filter: &Filter) -> anyhow::Result<Vec<Run>> {
-        let (from, to) = filter.times();
-        let filter = RecordingFilter::of_runs(Some(self.as_typed()), labels.joined(), from, to);
-        let filter = filter.map_err(|problem| bad_input(anyhow!(problem)))?;
+    /// The recordings that a pattern stands for. There is at least one. `needed` is the latest time that matters.
+    pub(crate) async fn runs(
+        &self,
+        labels: &Labels,
+        filter: &RecordingFilter,
+        needed: u64,
+    ) -> anyhow::Result<Vec<Run>> {
         let runs = match self.client().await? {
-            Some(client) => many::on_cluster(client, &filter).await?,
+            Some(client) => many::on_cluster(client, filter, needed).await?,
             None => {
                 labels.expect_none()?;
                 many::folders(&self.recording)?.into_iter().map(Run::Folder).collect()
@@ -87,6 +89,18 @@ impl Target {
             opened.with_context(|| self.cannot_open())
         };
         self.opened.get_or_try_init(open).await.cloned()
+    }
+
+    pub(crate) async fn known_span(&self) -> anyhow::Result<KnownSpan> {
+        let recording = self.open().await?;
+        let lifetime = match self.on_cluster().await? {
+            _ if recording.facts().end != Ending::CutShort => Default::default(),
+            Some((client, id)) => {
+                SavedRecording::lifetime_of(&id.to_string(), &client.recordings().await?)
+            }
+            None => pulse::lifetime(&self.recording, recording.facts().instructions),
+        };
+        Ok(KnownSpan::of_recording(&recording, lifetime).await?)
     }
 
     fn cannot_open(&self) -> String {

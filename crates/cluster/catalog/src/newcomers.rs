@@ -3,16 +3,13 @@
 use crate::state::{Folder, Stage};
 use crate::{Catalog, Error, Label, UploadId};
 
-/// For so long after its upload began, a recorder that has fallen silent is taken to have run.
-const SILENT_LIFE_MILLISECONDS: u64 = 3_600_000;
-
 /// An open upload of a live or piped run.
 #[derive(Clone, Debug)]
 pub struct Newcomer {
     pub upload: UploadId,
     pub label: Label,
     pub started_unix_milliseconds: u64,
-    /// Set once it is taken for dead.
+    /// Set once a later run has its name. Silence proves nothing: its recorder may be cut off.
     pub ended_unix_milliseconds: Option<u64>,
 }
 
@@ -20,8 +17,7 @@ impl Catalog {
     pub async fn newcomers(&self) -> Result<Vec<Newcomer>, Error> {
         let (folders, mut newcomers) = (self.folders().await?, Vec::new());
         for (upload, folder) in &folders {
-            let Folder { stage: Stage::Open { idle_rounds }, is_spooled: true, label, .. } =
-                &folder.value
+            let Folder { stage: Stage::Open { .. }, is_spooled: true, label, .. } = &folder.value
             else {
                 continue;
             };
@@ -34,14 +30,11 @@ impl Catalog {
             if replaced == Some(label.started()) {
                 continue;
             }
-            let began = label.uploaded_unix_seconds.saturating_mul(1000);
-            let given_up =
-                (*idle_rounds > 1).then(|| began.saturating_add(SILENT_LIFE_MILLISECONDS));
             newcomers.push(Newcomer {
                 upload: *upload,
                 label: label.clone(),
                 started_unix_milliseconds: label.started(),
-                ended_unix_milliseconds: replaced.into_iter().chain(given_up).min(),
+                ended_unix_milliseconds: replaced,
             });
         }
         Ok(newcomers)

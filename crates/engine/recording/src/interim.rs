@@ -31,7 +31,8 @@ pub(crate) fn adopt_interim_save(folder: &Path) {
     }
 }
 
-fn may_have_writer(folder: &Path) -> bool {
+/// False only if it is certain that no command is writing to the folder.
+pub fn may_have_writer(folder: &Path) -> bool {
     match File::open(folder.join(WRITER_LOCK_NAME)) {
         Ok(lock) => lock.try_lock_shared().is_err(),
         Err(error) => error.kind() != ErrorKind::NotFound,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use self::announcements::{Announcement, Announcements};
-pub use self::connections::Addresses;
+pub use self::connections::{Addresses, OwnAddresses};
 use crate::{Error, Recording, Side};
 
 /// The highest channel that traffic may use.

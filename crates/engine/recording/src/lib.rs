@@ -52,10 +52,10 @@ pub use error::Error;
 pub use events::{EventBytes, Events, Outline, identities};
 pub use extent::{Extent, PLANNING_BYTES_MAX};
 pub use index::Side;
-pub use interim::{INTERIM_NAME, WRITER_LOCK_NAME};
+pub use interim::{INTERIM_NAME, WRITER_LOCK_NAME, may_have_writer};
 pub use legend::{
     ARGUMENTS_CHANNEL, Addresses, CONTROL_CHANNEL, ChannelInfo, Connection, ENVIRONMENT_CHANNEL,
-    FIRST_FILE_CHANNEL, LONGEST_FILE_BY_LINES, Legend,
+    FIRST_FILE_CHANNEL, LONGEST_FILE_BY_LINES, Legend, OwnAddresses,
 };
 pub use lineage::Lineage;
 pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, Sizes};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Big, EventGroup, Moment, PolicyNote, SavedRecording};
+use crate::{Big, EventGroup, Moment, Newcomer, PolicyNote, SavedRecording};
 
 /// Makes a query follow its flow into other recordings. The query's grain must be `byte`, and it must
 /// select everything on the side that is asked for.
@@ -52,7 +52,7 @@ pub enum Fate {
     Ambiguous,
     /// The other end has other bytes at their offset.
     Differs,
-    /// The other end has no bytes at their offset.
+    /// The other end has no bytes at their offset. Unless the leg is `in_doubt`, it never read them.
     Missing,
     /// The recording does not give the addresses of their channel.
     Unaddressed,
@@ -78,7 +78,7 @@ pub struct FlowSummary {
     #[serde(flatten)]
     pub note: PolicyNote,
     pub direction: Direction,
-    /// False if any of it is `not_followed`, `unsaved` or `expired`.
+    /// False if any leg is `in_doubt`.
     pub complete: bool,
     /// Those that it reached, beginning with the query's, and then any others that a leg names.
     pub recordings: Vec<RecordingName>,
@@ -99,11 +99,16 @@ pub struct RecordingName {
     pub kept_from: Option<crate::KeptFrom>,
 }
 
-/// The events of one recording that have one fate.
+/// The events of one recording that have one fate. A leg with no events says that the flow has entered
+/// a run that is `unsaved` or `expired` for some of the time that was asked about.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FlowLeg {
     pub recording_name: String,
     pub fate: Fate,
+    /// The flow may go on from here, within what is recorded.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub in_doubt: bool,
     /// Of the recording that they were followed into, or that may have lacked their other end.
     pub into_name: Option<String>,
     pub events: Big,
@@ -128,12 +133,19 @@ pub struct FlowPart {
 
 impl From<&SavedRecording> for RecordingName {
     fn from(claim: &SavedRecording) -> RecordingName {
-        let unfinished = claim.facts.end == "cut_short";
         RecordingName {
             id: claim.id.clone(),
             name: claim.name.clone(),
-            unfinished,
+            unfinished: claim.is_unfinished(),
             kept_from: claim.facts.kept_from,
         }
+    }
+}
+
+/// It has an empty ID.
+impl From<&Newcomer> for RecordingName {
+    fn from(newcomer: &Newcomer) -> RecordingName {
+        let name = newcomer.name.clone();
+        RecordingName { id: String::new(), name, unfinished: true, kept_from: None }
     }
 }

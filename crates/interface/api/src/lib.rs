@@ -7,6 +7,7 @@ mod explanations;
 mod flows;
 mod graphs;
 mod investigation;
+mod known_span;
 mod moment;
 mod names;
 mod number;
@@ -32,6 +33,9 @@ pub use investigation::{
     DecisionsRequest, EventGroup, Frame, Grouping, Operand, Order, ReplyRequest, RequestOfReply,
     Suspect, Variable, VariableRequest,
 };
+pub use known_span::{
+    Gaps, KnownSpan, Lifetime, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,
+};
 pub use moment::{Moment, MomentError, times_between};
 pub use names::{Named, Readable, fits_pattern};
 pub use number::{Big, parse_count};
@@ -43,8 +47,8 @@ pub use queries::{
 };
 pub use recordings::{
     ClaimChange, ClaimChoice, ClaimPrecondition, FreshLength, Heartbeat, Idleness, KeptFrom,
-    ManifestOptions, NewUpload, Readers, Rebuild, RecordingFilter, RecordingList, RetentionAdvice,
-    RunFacts, SavedRecording, Upload, UploadOptions,
+    ManifestOptions, NewUpload, Newcomer, Readers, Rebuild, RecordingFilter, RecordingList,
+    RetentionAdvice, RunFacts, SavedRecording, Upload, UploadOptions,
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;

@@ -14,6 +14,8 @@ const MINUTE: u64 = 60 * SECOND;
 const HOUR: u64 = 60 * MINUTE;
 const DAY: u64 = 24 * HOUR;
 const LEAST_DATE_AS_NUMBER: u64 = 19_700_101;
+/// In 1973. Earlier runs have made-up times, among which small numbers are meant.
+const LEAST_REAL_TIME: u64 = 100_000_000 * SECOND;
 
 /// A date, a time of day, both, or nanoseconds since 1970. It is in UTC unless it has a date and an
 /// offset. It stands for all of its last unit, so `07:29` lasts a minute.
@@ -94,8 +96,10 @@ impl Moment {
     /// The claims whose runs span the moment. A time of day means the last day on which any of
     /// the same owner's does, so that nobody's claims can hide another's.
     pub fn select(self, mut claims: Vec<&SavedRecording>) -> Vec<&SavedRecording> {
-        let within =
-            |claim: &SavedRecording| self.last_start(claim.first_time?.0, claim.last_time?.0);
+        let within = |claim: &SavedRecording| {
+            let SavedRecording { first_time, last_time, .. } = claim.clone().freshest();
+            self.last_start(first_time?.0, last_time?.0)
+        };
         let mut latest: HashMap<&str, Option<u64>> = HashMap::new();
         for &claim in &claims {
             let known = latest.entry(&claim.owner).or_default();
@@ -112,9 +116,10 @@ impl Moment {
         (first <= self.starting_at(start).last).then_some(start)
     }
 
-    /// Whether it is a number such as 20260303, or counts seconds, milliseconds or microseconds.
+    /// Whether it is a number such as 1130 or 20260303, or counts seconds, milliseconds or microseconds.
     fn is_in_another_unit(self, run: Range) -> bool {
-        self.0.len == 1 && (LEAST_DATE_AS_NUMBER..run.first / 100).contains(&self.0.start)
+        let least = if run.first < LEAST_REAL_TIME { LEAST_DATE_AS_NUMBER } else { 1 };
+        self.0.len == 1 && (least..run.first / 100).contains(&self.0.start)
     }
 
     fn starting_at(self, first: u64) -> Range {
@@ -191,7 +196,7 @@ fn last_unit(clock: &str) -> Option<u64> {
     }
 }
 
-fn calendar(nanoseconds: u64, pattern: &str) -> String {
+pub(crate) fn calendar(nanoseconds: u64, pattern: &str) -> String {
     let time = Timestamp::from_nanosecond(nanoseconds.into());
     time.expect("64 bits end before the year 2600").strftime(pattern).to_string()
 }
@@ -264,7 +269,9 @@ mod tests {
     #[test]
     fn a_count_in_another_unit_than_nanoseconds_is_refused() {
         let run = Range { first: in_march("02T06:00"), last: in_march("02T12:00") };
-        for count in ["20260303", "1772431200", "1772431200000", "1772431200000000"].map(moment) {
+        for count in
+            ["1130", "20260303", "1772431200", "1772431200000", "1772431200000000"].map(moment)
+        {
             assert_eq!(times_between(None, Some(count), run), Err(MomentError::OtherUnit));
             assert!(times_between(None, Some(count), Range { first: 0, last: DAY }).is_ok());
         }

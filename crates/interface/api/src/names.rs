@@ -113,13 +113,15 @@ fn at_moment<'a>(
 }
 
 fn not_found(all: &[SavedRecording], wanted: &str) -> ApiError {
-    let mut trimmed = all.iter().filter_map(|claim| Some((claim, claim.expired_times()?)));
+    let mut trimmed = all
+        .iter()
+        .filter_map(|claim| Some((claim, crate::KnownSpan::of_claim(claim, &[]).expired?)));
     let may_have_expired = match wanted.rsplit_once('@') {
         Some((name, time)) => {
             let times = time.parse().ok().and_then(Moment::dated);
             let filter = RecordingFilter { of: Some(name.into()), ..RecordingFilter::default() };
             trimmed.any(|(claim, expired)| {
-                filter.fits(claim) && times.is_none_or(|it| it.overlaps(expired))
+                filter.fits(claim) && times.is_none_or(|it| it.first <= expired.last)
             })
         }
         None => RecordingId::may_begin_with(wanted) && trimmed.next().is_some(),

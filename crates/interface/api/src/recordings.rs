@@ -8,7 +8,7 @@ use contrail_recording::Start;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Big, Moment, fits_pattern, times_between};
+use crate::{Big, KnownSpan, Moment, MomentError, fits_pattern, times_between};
 
 /// One user's claim on a saved recording. Several may have the same ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -27,6 +27,9 @@ pub struct SavedRecording {
     /// Who else may read it: `user:NAME`, `group:NAME` or `everyone`.
     pub readers: Vec<String>,
     pub uploaded_unix_seconds: u64,
+    /// When its recorder began, or else its upload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub started_unix_milliseconds: Option<u64>,
     pub chunks: u64,
     /// The size of one copy.
     pub stored_bytes: Big,
@@ -132,6 +135,36 @@ pub struct RunFacts {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RecordingList {
     pub recordings: Vec<SavedRecording>,
+    /// The runs of such names and labels that have begun, and have saved nothing yet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub newcomers: Vec<Newcomer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Newcomer {
+    /// The claim that its first save will make.
+    pub claim: String,
+    pub name: String,
+    pub labels: BTreeMap<String, String>,
+    /// In nanoseconds since 1970.
+    pub started: Big,
+    /// When a later run got its name.
+    pub replaced: Option<Big>,
+}
+
+impl From<Vec<SavedRecording>> for RecordingList {
+    fn from(recordings: Vec<SavedRecording>) -> RecordingList {
+        RecordingList { recordings, newcomers: Vec::new() }
+    }
+}
+
+impl Newcomer {
+    pub const PROBLEM: &str = "it has begun, and has saved nothing that can be read yet";
+
+    /// When it may have had events.
+    pub fn times(&self) -> Range {
+        Range { first: self.started.0, last: self.replaced.map_or(u64::MAX, |time| time.0) }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -283,29 +316,15 @@ pub struct RecordingFilter {
     pub to: Option<Big>,
 }
 
-/// A recorder that has died looks like one that is cut off. After this long it is taken for dead.
-const OUTAGE_NANOSECONDS_MAX: u64 = 3600 * 1_000_000_000;
-
 impl SavedRecording {
-    /// What a question about many recordings orders them by. It stays as it is while a run grows.
-    pub fn place_among_runs(&self) -> (u64, &str) {
-        (self.first_time.unwrap_or_default().0, &self.claim)
+    pub fn is_unfinished(&self) -> bool {
+        self.facts.end == "cut_short"
     }
 
-    /// The times at which its run may have had events that the cluster has yet to get.
-    pub fn unsaved_times(&self) -> Option<Range> {
-        let Big(first) = self.saved_until?;
-        Some(Range { first, last: first.saturating_add(OUTAGE_NANOSECONDS_MAX) })
-    }
-
-    /// The times at which its run may have had events that have expired.
-    pub fn expired_times(&self) -> Option<Range> {
-        self.facts.kept_from?;
-        let last = self.first_time.map_or(u64::MAX, |time| time.0);
-        // An upload that began later is a copy, which does not tell when its run began.
-        let began = Some(self.uploaded_unix_seconds.saturating_mul(1_000_000_000));
-        let began = began.filter(|&time| time <= last).unwrap_or_default();
-        Some(Range { first: began.saturating_sub(OUTAGE_NANOSECONDS_MAX), last })
+    /// In nanoseconds since 1970. It stays as it is while a run grows and expires.
+    pub fn started(&self) -> u64 {
+        let uploaded = self.uploaded_unix_seconds.saturating_mul(1000);
+        self.started_unix_milliseconds.unwrap_or(uploaded).saturating_mul(1_000_000)
     }
 
     /// Whether one user gave two claims the same name, so that one of them got a suffix.
@@ -336,33 +355,52 @@ impl RecordingFilter {
         Ok(RecordingFilter { names, labels, from, to, ..RecordingFilter::default() })
     }
 
-    /// One claim for each recording that fits, the earliest run first.
-    pub fn runs_among(&self, claims: Vec<SavedRecording>) -> Vec<SavedRecording> {
-        let mut claims = Vec::from_iter(claims.into_iter().map(SavedRecording::freshest));
-        let mut seen = BTreeSet::new();
-        // A run that lacks the wanted time stays, so that the answer says what it lacks.
-        let at_any_time = RecordingFilter { from: None, to: None, ..self.clone() };
-        let times = Range {
-            first: self.from.map_or(0, |it| it.0),
-            last: self.to.map_or(u64::MAX, |it| it.0),
-        };
-        let may_fit = |claim: &SavedRecording| {
-            let mut lacking = claim.unsaved_times().into_iter().chain(claim.expired_times());
-            self.fits(claim) || (at_any_time.fits(claim) && lacking.any(|it| it.overlaps(times)))
-        };
-        claims.retain(|claim| may_fit(claim) && seen.insert(claim.id.clone()));
-        claims.sort_by(|one, other| one.place_among_runs().cmp(&other.place_among_runs()));
-        claims
+    pub fn times(&self) -> Range {
+        Range { first: self.from.map_or(0, |it| it.0), last: self.to.map_or(u64::MAX, |it| it.0) }
     }
 
-    pub fn fits_names_and_labels(&self, names: &[&str], labels: &BTreeMap<String, String>) -> bool {
+    /// Fails if a time is in another unit than nanoseconds for each run of those names and labels.
+    pub fn check_unit(&self, claims: &[SavedRecording]) -> Result<(), MomentError> {
+        let at_any_time = self.at_any_time();
+        let fitting = claims.iter().filter(|claim| at_any_time.fits(claim));
+        let first = fitting.filter_map(|claim| Some(claim.first_time?.0)).min().unwrap_or(0);
+        let [from, to] = [self.from, self.to].map(|bound| bound.map(|Big(time)| time.into()));
+        times_between(from, to, Range { first, last: u64::MAX }).map(drop)
+    }
+
+    /// One claim for each recording that fits, the earliest run first. A run that lacks the wanted time
+    /// is among them, so that the answer can say what it lacks.
+    pub fn runs_among(&self, claims: Vec<SavedRecording>) -> Vec<(SavedRecording, KnownSpan)> {
+        let all = Vec::from_iter(claims.into_iter().map(SavedRecording::freshest));
+        let (at_any_time, mut seen) = (self.at_any_time(), BTreeSet::new());
+        let fitting = all.iter().filter(|claim| at_any_time.fits(claim));
+        let mut runs =
+            Vec::from_iter(fitting.map(|it| (it.clone(), KnownSpan::of_claim(it, &all))));
+        // Of runs that share a length, the one that lags most must speak for all.
+        runs.sort_by_key(|(claim, _)| claim.saved_until.map_or(u64::MAX, |time| time.0));
+        runs.retain(|(claim, span)| {
+            (self.fits(claim) || !span.gaps_in(self.times()).is_empty())
+                && seen.insert(claim.id.clone())
+        });
+        runs.sort_by_cached_key(|(claim, span)| (span.events.first, claim.claim.clone()));
+        runs
+    }
+
+    pub fn fits_newcomer(&self, newcomer: &Newcomer) -> bool {
+        self.id.is_none()
+            && self.of.as_ref().is_none_or(|name| *name == newcomer.name)
+            && self.fits_names_and_labels(&[&newcomer.name], &newcomer.labels)
+            && newcomer.times().overlaps(self.times())
+    }
+
+    fn at_any_time(&self) -> RecordingFilter {
+        RecordingFilter { from: None, to: None, ..self.clone() }
+    }
+
+    fn fits_names_and_labels(&self, names: &[&str], labels: &BTreeMap<String, String>) -> bool {
         let is_named = |pattern: &String| names.iter().any(|name| fits_pattern(pattern, name));
-        let has_label = |label: &str| {
-            let (key, value) = label.split_once('=').unwrap_or((label, ""));
-            labels.get(key).is_some_and(|own| own == value)
-        };
         self.names.as_ref().is_none_or(is_named)
-            && self.labels.as_ref().is_none_or(|labels| labels.split(',').all(has_label))
+            && self.labels.as_ref().is_none_or(|wanted| has_labels(labels, wanted))
     }
 
     pub fn fits(&self, claim: &SavedRecording) -> bool {
@@ -378,5 +416,36 @@ impl RecordingFilter {
             && self.fits_names_and_labels(&[&claim.name, claim.requested_name()], &claim.labels)
             && self.from.is_none_or(|from| last_time.is_some_and(|last| last.0 >= from.0))
             && self.to.is_none_or(|to| first_time.is_some_and(|first| first.0 <= to.0))
+    }
+}
+
+/// `wanted` has commas between its labels, and a value may have commas too. So each label is taken
+/// off its front as the claim has it.
+fn has_labels(labels: &BTreeMap<String, String>, mut wanted: &str) -> bool {
+    loop {
+        let (key, rest) = wanted.split_at(wanted.find(['=', ',']).unwrap_or(wanted.len()));
+        let rest = rest.strip_prefix('=').unwrap_or(rest);
+        match labels.get(key).and_then(|value| rest.strip_prefix(value.as_str())) {
+            Some("") => return true,
+            Some(rest) if rest.starts_with(',') => wanted = &rest[1..],
+            _ => return false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_labels_value_may_have_commas() {
+        let labels = [("regions", "eu,us"), ("tier", "front")];
+        let labels = labels.map(|(key, value)| (key.into(), value.into())).into();
+        for wanted in ["regions=eu,us", "regions=eu,us,tier=front", "tier=front,regions=eu,us"] {
+            assert!(has_labels(&labels, wanted), "{wanted}");
+        }
+        for wanted in ["regions=eu", "regions=eu,tier=front", "regions=eu,usa", "tier", ""] {
+            assert!(!has_labels(&labels, wanted), "{wanted}");
+        }
     }
 }

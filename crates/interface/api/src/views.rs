@@ -4,7 +4,7 @@ use contrail_recording::ChannelInfo;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, Big, Moment, PolicyNote, RecordingName};
+use crate::{ApiError, Big, Gaps, Moment, PolicyNote, RecordingName};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -121,6 +121,9 @@ pub struct ManyEventsPage {
     pub earlier_parts: Vec<Excerpt>,
     /// Why the rest of this recording cannot be searched.
     pub failure: Option<ApiError>,
+    /// What this recording lacks of the wanted time, up to when the search began.
+    #[serde(flatten)]
+    pub gaps: Gaps,
     /// How many come after this one.
     pub recordings_left: u32,
     pub next: Option<String>,

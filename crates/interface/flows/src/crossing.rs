@@ -4,8 +4,7 @@
 //! that hold them are equal wherever they overlap.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::net::IpAddr;
+use std::collections::{BTreeMap, HashMap};
 
 use contrail_api::{Direction, Fate};
 use contrail_machine::{Channel, Event, Position};
@@ -15,7 +14,8 @@ use contrail_recording::{
     identities,
 };
 
-use crate::flow::{Parts, without};
+use crate::address_book::AddressBook;
+use crate::flow::{Parts, is_in_doubt, without};
 use crate::pairing::{End, Pairing, pair};
 use crate::{Scope, Service, Site, far_side, near_side, with_skew};
 
@@ -34,8 +34,7 @@ pub(crate) struct Crossings<'a, S> {
     offsets: HashMap<(usize, Side), StreamOffsets>,
     /// By service: whether its run may announce connections at all.
     has_addresses: HashMap<usize, bool>,
-    /// By service: some of the addresses that its run has had.
-    own_addresses: HashMap<usize, HashSet<IpAddr>>,
+    addresses: AddressBook<'a, S>,
 }
 
 /// An event of the far side, and the positions of its bytes that the flow has newly reached.
@@ -68,8 +67,9 @@ struct Overlap {
 
 impl<'a, S: Site> Crossings<'a, S> {
     pub(crate) fn new(site: &'a S, scope: &'a Scope) -> Crossings<'a, S> {
-        let (pairings, offsets, has_addresses, own_addresses) = Default::default();
-        Crossings { site, scope, pairings, offsets, has_addresses, own_addresses }
+        let (pairings, offsets, has_addresses) = Default::default();
+        let addresses = AddressBook::new(site, scope);
+        Crossings { site, scope, pairings, offsets, has_addresses, addresses }
     }
 
     /// Gives each of these bytes of a service its fate in `parts`. The bytes that they cross to are
@@ -83,7 +83,7 @@ impl<'a, S: Site> Crossings<'a, S> {
     ) -> Result<(), S::Error> {
         while !runs.is_empty() {
             if self.pairings.len() > REMEMBERED_CONNECTIONS_MAX {
-                *self = Crossings::new(self.site, self.scope);
+                (self.pairings, self.offsets) = Default::default();
             }
             let Batch { events: batch, has_lost_openings } = self.next_batch(service, &mut runs)?;
             let mut by_destination = BTreeMap::<usize, Vec<_>>::new();
@@ -103,7 +103,7 @@ impl<'a, S: Site> Crossings<'a, S> {
                         let suspects = match suspects.entry(connection.channel) {
                             Entry::Occupied(known) => known.into_mut(),
                             Entry::Vacant(slot) => {
-                                slot.insert(self.suspects(End { service, connection })?)
+                                slot.insert(self.suspects(End { service, connection }, fate)?)
                             }
                         };
                         if suspects.is_empty() {
@@ -156,7 +156,8 @@ impl<'a, S: Site> Crossings<'a, S> {
         *runs = without(runs, &[Range { first: 0, last: done.unwrap_or(u64::MAX) }]);
 
         let unpaired = Vec::from_iter(unpaired.into_values());
-        for (&end, pairing) in unpaired.iter().zip(pair(self.site, self.scope, &unpaired)?) {
+        let pairings = pair(self.site, self.scope, &mut self.addresses, &unpaired)?;
+        for (&end, pairing) in unpaired.iter().zip(pairings) {
             self.pairings.insert((service, end.connection.channel), (end.connection, pairing));
             if let Ok(End { service, connection }) = pairing {
                 self.pairings.insert((service, connection.channel), (connection, Ok(end)));
@@ -165,9 +166,13 @@ impl<'a, S: Site> Crossings<'a, S> {
         Ok(Batch { events: batch, has_lost_openings })
     }
 
-    /// The services that may have the other end in a part of their runs that their recordings lack, and why.
+    /// The services that may have been at the other end though their recordings lack it, and why.
     /// `None` stands for the runs that have no recording yet.
-    fn suspects(&mut self, end: End) -> Result<Vec<(Fate, Option<usize>)>, S::Error> {
+    fn suspects(
+        &mut self,
+        end: End,
+        unpaired: Fate,
+    ) -> Result<Vec<(Fate, Option<usize>)>, S::Error> {
         let (scope, opened, mut suspects) = (self.scope, end.connection.opening.time.0, Vec::new());
         let has_opening = |times: Option<Range>| times.is_some_and(|it| it.contains(opened));
         for (other, service) in scope.services.iter().enumerate() {
@@ -175,8 +180,7 @@ impl<'a, S: Site> Crossings<'a, S> {
                 continue;
             }
             let may_be_unsaved = has_opening(service.unsaved)
-                || (has_opening(service.silent)
-                    && self.may_be_at(other, end.connection.peer.ip())?);
+                || (has_opening(service.silent) && self.may_be_at(other, end.connection)?);
             for (fate, may_lack) in
                 [(Fate::Unsaved, may_be_unsaved), (Fate::Expired, has_opening(service.expired))]
             {
@@ -188,16 +192,22 @@ impl<'a, S: Site> Crossings<'a, S> {
         if scope.newcomers.iter().any(|times| times.contains(opened)) {
             suspects.push((Fate::Unsaved, None));
         }
+        if suspects.is_empty() && unpaired == Fate::Unrecorded && end.connection.dialled {
+            for other in end.contemporaries(scope) {
+                let listeners = self.addresses.usual(other)?.listeners();
+                if listeners.contains(&end.connection.peer) && suspects.len() < SUSPECTS_MAX {
+                    suspects.push((Fate::Missing, Some(other)));
+                }
+            }
+        }
         Ok(suspects)
     }
 
-    /// A service of which no address is known may be at any.
-    fn may_be_at(&mut self, service: usize, address: IpAddr) -> Result<bool, S::Error> {
-        if let Entry::Vacant(slot) = self.own_addresses.entry(service) {
-            slot.insert(self.scope.open(self.site, service)?.some_own_addresses()?);
-        }
-        let known = &self.own_addresses[&service];
-        Ok(known.is_empty() || known.contains(&address))
+    /// Whether the service may be the connection's peer. It may listen at addresses that no client has used.
+    fn may_be_at(&mut self, service: usize, connection: Connection) -> Result<bool, S::Error> {
+        let (own, Connection { peer, dialled, .. }) = (self.addresses.all(service)?, connection);
+        let has_port = || own.listeners().iter().any(|it| it.port() == peer.port());
+        Ok(own.may_include(peer.ip()) || (dialled && has_port()))
     }
 
     fn has_addresses(&mut self, service: usize) -> Result<bool, S::Error> {
@@ -267,18 +277,23 @@ impl<'a, S: Site> Crossings<'a, S> {
             let missing = Reached { event: reached.event, positions };
             match is_unfinished && self.may_come_later(destination, &missing.event) {
                 true => parts.add(service, Fate::Unsaved, Some(destination), &missing.positions),
-                false => self.end(parts, service, Fate::Missing, &missing),
+                // What was sent may never be read, but what was read must have been sent.
+                false if direction == Direction::Sinks => {
+                    self.end(parts, service, Fate::Missing, &missing)
+                }
+                false => parts.add(service, Fate::Missing, Some(destination), &missing.positions),
             }
         }
         Ok(())
     }
 
     /// Whether the rest of the destination's run may have the bytes of an event that its recording lacks.
-    /// What was read must have been sent, but what was sent may never be read.
     fn may_come_later(&self, destination: usize, event: &Event) -> bool {
-        let Service { times, unsaved, .. } = self.scope.services[destination];
+        let Service { times, unsaved, gaps, .. } = self.scope.services[destination];
         let in_doubt = unsaved.unwrap_or(with_skew(Range::only(times.last)));
-        self.scope.direction == Direction::Sources || event.time.0 >= in_doubt.first
+        self.scope.direction == Direction::Sources
+            || !gaps.is_empty()
+            || event.time.0 >= in_doubt.first
     }
 
     /// Those that hold a reached byte, in the order of the destination's events.
@@ -323,8 +338,7 @@ impl<'a, S: Site> Crossings<'a, S> {
 
     /// An end at an unwanted time is left out. But one that was not seen to be an end is not.
     fn end(&self, parts: &mut Parts, service: usize, fate: Fate, reached: &Reached) {
-        let may_go_on = matches!(fate, Fate::Ambiguous | Fate::Differs);
-        if may_go_on || self.scope.times.contains(reached.event.time.0) {
+        if is_in_doubt(fate, false) || self.scope.times.contains(reached.event.time.0) {
             parts.add(service, fate, None, &reached.positions);
         }
     }

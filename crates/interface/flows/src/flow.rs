@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
-use contrail_api::{Big, Direction, Fate, FlowPart, FlowSummary};
+use contrail_api::{Big, Direction, Fate, FlowPart, FlowSummary, Gaps};
 use contrail_query::sets::{self, Block, Malformed};
 use contrail_query::{Range, Row, RunSet, canonical_text};
 use contrail_recording::RecordingId;
@@ -36,6 +36,8 @@ pub struct Flow {
     pub recordings: Vec<RecordingId>,
     /// In the order of the recordings. None is empty.
     pub parts: Vec<Part>,
+    /// The recordings that it has entered, and that lack some of the time in which it may have been there.
+    pub gaps: Vec<(RecordingId, Gaps)>,
 }
 
 /// The bytes of one recording that have one fate.
@@ -74,17 +76,19 @@ impl Flow {
         let mut recordings =
             Vec::from_iter([id(0)].into_iter().chain(parts.iter().map(|it| it.recording)));
         recordings.dedup();
+        let entered = scope.services.iter().filter(|it| recordings.contains(&it.recording));
+        let gaps = entered.filter(|it| !it.gaps.is_empty()).map(|it| (it.recording, it.gaps));
+        let gaps = gaps.collect();
         for named in parts.iter().filter_map(|part| part.into) {
             if !recordings.contains(&named) {
                 recordings.push(named);
             }
         }
-        Flow { direction: scope.direction, recordings, parts }
+        Flow { direction: scope.direction, recordings, parts, gaps }
     }
 
     pub fn is_complete(&self) -> bool {
-        let may_go_on = |fate| matches!(fate, Fate::NotFollowed | Fate::Unsaved | Fate::Expired);
-        !self.parts.iter().any(|part| may_go_on(part.fate))
+        self.gaps.is_empty() && !self.parts.iter().any(Part::is_in_doubt)
     }
 
     pub(crate) fn legs(&self) -> impl Iterator<Item = &Part> {
@@ -138,7 +142,7 @@ impl Flow {
         self.parts.iter().map(part).collect()
     }
 
-    /// Takes the summary's parts.
+    /// Takes the summary's parts. Only its legs tell of gaps.
     pub fn from_api(summary: &mut FlowSummary) -> Result<Flow, <RecordingId as FromStr>::Err> {
         let mut parts = Vec::new();
         for FlowPart { recording, fate, into, runs } in std::mem::take(&mut summary.parts) {
@@ -148,7 +152,24 @@ impl Flow {
         }
         let recordings =
             summary.recordings.iter().map(|it| it.id.parse()).collect::<Result<_, _>>()?;
-        Ok(Flow { direction: summary.direction, recordings, parts })
+        Ok(Flow { direction: summary.direction, recordings, parts, gaps: Vec::new() })
+    }
+}
+
+impl Part {
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        is_in_doubt(self.fate, self.into.is_some())
+    }
+}
+
+/// Whether bytes of this fate may go on within what is recorded.
+pub(crate) fn is_in_doubt(fate: Fate, names_a_recording: bool) -> bool {
+    match fate {
+        Fate::Entered | Fate::Crossed | Fate::Ended | Fate::Unrecorded => false,
+        // Those that are known to have been left unread name none.
+        Fate::Missing => names_a_recording,
+        Fate::Ambiguous | Fate::Differs | Fate::Unaddressed => true,
+        Fate::NotFollowed | Fate::Unsaved | Fate::Expired => true,
     }
 }
 

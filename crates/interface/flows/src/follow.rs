@@ -26,7 +26,13 @@ struct Step {
 }
 
 /// `first_query` is the scope's [first query](Scope::first_query).
-pub fn follow<S: Site>(site: &S, scope: &Scope, first_query: Query) -> Result<Flow, S::Error> {
+pub fn follow<S: Site>(site: &S, scope: &Scope, mut first_query: Query) -> Result<Flow, S::Error> {
+    if let Some(inputs) = scope.inputs_asked {
+        first_query.sources.terms.retain_mut(|term| {
+            term.events.last = term.events.last.min(inputs.saturating_sub(1));
+            term.events.first < inputs
+        });
+    }
     let (mut crossings, mut parts) = (Crossings::new(site, scope), Parts::default());
     let (policy, mut steps) = (scope.policy, vec![Step { service: 0, query: first_query }]);
     // The far side's bytes that have had their turn to cross.

@@ -8,6 +8,7 @@
 //!
 //! One machine and a cluster differ only in their [`Site`]. All calls block.
 
+mod address_book;
 mod crossing;
 mod flow;
 mod follow;
@@ -26,11 +27,11 @@ use serde::{Deserialize, Serialize};
 pub use flow::{Flow, Part};
 pub use follow::follow;
 pub use outline::Outline;
-pub use service::{Service, latest_time_asked, must_wait_for, must_wait_for_newcomer};
+pub use service::{Demand, Service, latest_time_asked};
 pub use summary::{Chosen, SiftedPart, Totals};
 
-/// How far apart the two ends of a connection may have seen it opened. That covers the difference
-/// between their clocks, and a client's wait in the server's backlog.
+/// How far apart the two ends of a connection may have seen it opened, unless one of them was stalled.
+/// That covers the difference between their clocks.
 pub const SKEW_NANOSECONDS: u64 = 10_000_000_000;
 /// What a flow's runs may take in memory. It is enough for about a million.
 pub const FLOW_BYTES_MAX: u64 = 48 << 20;
@@ -49,6 +50,9 @@ pub struct Scope {
     /// The times, by any service's clock, at which some run was under way that has saved nothing yet.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     newcomers: Vec<Range>,
+    /// Set if the first service is a longer length than the question's: how many inputs that has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    inputs_asked: Option<u64>,
 }
 
 /// Where recordings come from, and who answers queries.
@@ -94,11 +98,21 @@ impl Scope {
         direction: Direction,
         policy: Policy,
         times: Range,
-        start: Service,
+        mut start: Service,
         others: impl IntoIterator<Item = Service>,
     ) -> Result<Scope, Error> {
-        let mut scope =
-            Scope { direction, policy, times, services: Vec::new(), newcomers: Vec::new() };
+        let mut scope = Scope {
+            direction,
+            policy,
+            times,
+            services: Vec::new(),
+            newcomers: Vec::new(),
+            inputs_asked: None,
+        };
+        if direction == Direction::Sources {
+            // All that led to a sink is earlier than that.
+            (start.unsaved, start.silent) = (None, None);
+        }
         let Range { first, last } = scope.far_term().time;
         let possible = match direction {
             Direction::Sinks => Range { first: with_skew(start.times).first, last },
@@ -121,6 +135,11 @@ impl Scope {
             times.add(&[Range { first, last: last.min(u64::MAX - 1) }]);
         });
         Scope { newcomers: times.into_runs(), ..self }
+    }
+
+    /// For a question about a shorter length of the first service, which has so many `inputs`.
+    pub fn asked_about_shorter_length(self, inputs: u64) -> Scope {
+        Scope { inputs_asked: Some(inputs), ..self }
     }
 
     /// What [`follow`] begins with, for a user's query.
@@ -150,9 +169,13 @@ impl Scope {
         self.services.iter().map(|service| service.recording)
     }
 
-    /// Those of the other recordings whose runs can grow, and which can therefore expire as lengths.
+    /// The recordings besides the question's whose runs can grow, and which can therefore expire as lengths.
     pub fn growing_lengths(&self) -> impl Iterator<Item = RecordingId> {
-        self.services.iter().skip(1).filter(|it| it.can_grow).map(|it| it.recording)
+        self.services
+            .iter()
+            .skip(self.inputs_asked.is_none().into())
+            .filter(|it| it.can_grow)
+            .map(|it| it.recording)
     }
 
     /// Bytes beyond the wanted time lead to no wanted end. But those short of it may.

@@ -4,14 +4,12 @@
 //! because that has not been saved yet, or has expired. `journal/flows-through-parts-of-runs.md` has the
 //! other rules that were weighed.
 
-use std::str::FromStr;
-
-use contrail_api::{Direction, RecordingName, SavedRecording};
+use contrail_api::{Big, Direction, Gaps, KnownSpan};
 use contrail_query::{Observed, Query, Range};
 use contrail_recording::{Error, Recording, RecordingId, Side};
 use serde::{Deserialize, Serialize};
 
-use crate::SKEW_NANOSECONDS;
+use crate::{SKEW_NANOSECONDS, with_skew};
 
 const SECOND: u64 = 1_000_000_000;
 /// A run that has saved since the question came has all that happened before the question, whatever
@@ -19,8 +17,18 @@ const SECOND: u64 = 1_000_000_000;
 const DOUBT_AFTER_A_SAVE: u64 = SECOND;
 /// What follows from an event at once is taken to have happened within this.
 const REACTION_TIME: u64 = SECOND;
-/// A run that has been silent for longer is not waited for.
-const SAVING_PAUSE_MAX: u64 = 30 * SECOND;
+/// A run that has been silent for longer is suspected only of connections to its own addresses and ports.
+const OUTAGE_MAX: u64 = 3600 * SECOND;
+
+/// What a question needs of the runs that may take part.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    pub direction: Direction,
+    /// Of the ends that are wanted.
+    pub times: Range,
+    /// When the question came.
+    pub asked_at: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Service {
@@ -40,35 +48,28 @@ pub struct Service {
     /// The times at which its run may have done what has expired.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired: Option<Range>,
+    /// What it lacks that a flow needs once it has entered it, since a service can keep bytes for any time.
+    #[serde(default, skip_serializing_if = "Gaps::is_empty")]
+    pub gaps: Gaps,
 }
 
 impl Service {
-    /// One that lacks nothing. So is the one that is asked about, since the user has chosen its length.
+    /// One that lacks nothing.
     pub fn new(recording: RecordingId, times: Range) -> Service {
-        Service { recording, times, can_grow: false, unsaved: None, silent: None, expired: None }
+        let (can_grow, unsaved, silent, expired, gaps) = Default::default();
+        Service { recording, times, can_grow, unsaved, silent, expired, gaps }
     }
 
-    /// `claims` has `claim` and the other runs, each at its newest length. `when_asked` is the claim as
-    /// it was when the question came.
-    pub fn of_claim(
-        claim: &SavedRecording,
-        claims: &[SavedRecording],
-        when_asked: Option<&SavedRecording>,
-    ) -> Result<Service, <RecordingId as FromStr>::Err> {
-        let [first, last] = [claim.first_time, claim.last_time].map(|it| it.unwrap_or_default().0);
-        let (mut unsaved, mut silent) = (None, None);
-        if let Some(times) = claim.unsaved_times() {
-            // A service that was started again under its name has ended its earlier run.
-            let namesakes = claims.iter().filter(|it| it.is_namesake_of(claim));
-            let starts = namesakes.filter_map(|it| Some(it.first_time?.0));
-            let end = starts.filter(|&start| start > times.first).fold(u64::MAX, u64::min);
-            let first = times.first.saturating_sub(doubt(claim, when_asked));
-            unsaved = Some(Range { first, last: end.min(times.last) });
-            silent = (end > times.last).then_some(Range { first: times.last, last: end });
-        }
-        let expired = claim.expired_times().map(crate::with_skew);
-        let (times, can_grow) = (Range { first, last }, RecordingName::from(claim).unfinished);
-        Ok(Service { recording: claim.id.parse()?, times, can_grow, unsaved, silent, expired })
+    /// For a run whose name a later one took while it still ran. It has probably been stopped since.
+    pub fn superseded(self) -> Service {
+        let silent = self.unsaved.map(|it| Range { last: self.silent.unwrap_or(it).last, ..it });
+        Service { unsaved: None, silent, ..self }
+    }
+
+    /// Its `times`, and those after them in which it was idle.
+    pub(crate) fn known_times(&self) -> Range {
+        let idle_until = self.unsaved.or(self.silent).map_or(0, |times| times.first);
+        Range { last: self.times.last.max(idle_until), ..self.times }
     }
 
     pub(crate) fn may_have_run_in(&self, times: Range) -> bool {
@@ -79,31 +80,69 @@ impl Service {
     }
 }
 
-/// Whether a run that is still saving has yet to save what followed from an event of the time `asked`.
-pub fn must_wait_for(
-    claim: &SavedRecording,
-    when_asked: Option<&SavedRecording>,
-    asked: u64,
-    now: u64,
-) -> bool {
-    claim.unsaved_times().is_some_and(|Range { first: saved_until, .. }| {
-        now.abs_diff(saved_until) < SAVING_PAUSE_MAX
-            && saved_until < asked.saturating_add(REACTION_TIME + doubt(claim, when_asked))
-    })
+/// In its methods, `earlier` is the run's span as it was when the question came.
+impl Demand {
+    pub fn service(
+        &self,
+        recording: RecordingId,
+        span: KnownSpan,
+        earlier: Option<KnownSpan>,
+    ) -> Service {
+        let mut service = Service::new(recording, span.events);
+        service.expired = span.expired.map(with_skew);
+        if self.direction == Direction::Sources {
+            service.gaps.expired_before = span.gaps_in(with_skew(self.reach())).expired_before;
+        }
+        if let Some(Range { first: saved_until, last: end }) = span.unsaved {
+            let first = saved_until.saturating_sub(doubt(span, earlier));
+            let given_up = saved_until.saturating_add(OUTAGE_MAX);
+            service.can_grow = true;
+            service.unsaved = Some(Range { first, last: end.min(given_up) });
+            service.silent = (end > given_up).then_some(Range { first: given_up, last: end });
+            let has_caught_up = has_saved_since(span, earlier) && saved_until >= self.asked_at;
+            if self.direction == Direction::Sinks && !has_caught_up && first <= self.times.last {
+                service.gaps.unsaved_after = Some(Big(saved_until));
+            }
+        }
+        service
+    }
+
+    /// Whether a run that is still saving has yet to save what the flow needs. `latest_sink` is that of
+    /// [`latest_time_asked`], or any later time.
+    pub fn must_wait_for(
+        &self,
+        span: KnownSpan,
+        earlier: Option<KnownSpan>,
+        latest_sink: u64,
+    ) -> bool {
+        let further_doubt = doubt(span, earlier) - DOUBT_AFTER_A_SAVE;
+        span.is_about_to_save(self.time_to_save(latest_sink).saturating_add(further_doubt))
+    }
+
+    /// A run that has saved this time since the question came lacks nothing that the flow needs.
+    pub fn time_to_save(&self, latest_sink: u64) -> u64 {
+        let latest = match self.direction {
+            Direction::Sinks => self.asked_at.min(self.times.last.saturating_add(REACTION_TIME)),
+            Direction::Sources => latest_sink.saturating_add(REACTION_TIME),
+        };
+        latest.saturating_add(DOUBT_AFTER_A_SAVE)
+    }
+
+    /// The same for a run of these `times` that has saved nothing yet.
+    pub fn must_wait_for_newcomer(&self, times: Range, latest_sink: u64) -> bool {
+        let span = KnownSpan::of_newcomer(times);
+        self.must_wait_for(span, Some(span), latest_sink)
+    }
+
+    /// A flow back to the wanted times may pass through any later one.
+    fn reach(&self) -> Range {
+        Range { first: self.times.first, last: u64::MAX }
+    }
 }
 
-/// The same for a run of these `times` that has saved nothing yet.
-pub fn must_wait_for_newcomer(times: Range, asked: u64, now: u64) -> bool {
-    now.abs_diff(times.first) < SAVING_PAUSE_MAX && crate::with_skew(times).contains(asked)
-}
-
-/// No event that the query's flow reaches in this recording is later.
-pub fn latest_time_asked(
-    recording: &Recording,
-    query: &Query,
-    direction: Direction,
-) -> Result<u64, Error> {
-    let is_about_outputs = direction == Direction::Sources && query.observed == Observed::Outputs;
+/// No sink of the query is later.
+pub fn latest_time_asked(recording: &Recording, query: &Query) -> Result<u64, Error> {
+    let is_about_outputs = query.observed == Observed::Outputs;
     let numbers = query.sinks.terms.iter().map(|term| term.events.last);
     let last = numbers.max().filter(|&last| is_about_outputs && last < recording.facts().outputs);
     let event =
@@ -113,9 +152,11 @@ pub fn latest_time_asked(
 }
 
 /// How long before a run's `saved_until` another clock may put something that it has not saved.
-fn doubt(claim: &SavedRecording, when_asked: Option<&SavedRecording>) -> u64 {
-    match when_asked.is_some_and(|earlier| earlier.saved_until >= claim.saved_until) {
-        true => SKEW_NANOSECONDS,
-        false => DOUBT_AFTER_A_SAVE,
-    }
+fn doubt(span: KnownSpan, earlier: Option<KnownSpan>) -> u64 {
+    if has_saved_since(span, earlier) { DOUBT_AFTER_A_SAVE } else { SKEW_NANOSECONDS }
+}
+
+fn has_saved_since(span: KnownSpan, earlier: Option<KnownSpan>) -> bool {
+    let saved_until = |span: KnownSpan| span.unsaved.map(|times| times.first);
+    saved_until(span) > earlier.and_then(saved_until)
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, hash_map};
 
 use contrail_api::{
-    Big, Direction, EventGroup, Fate, FlowLeg, FlowSummary, PolicyNote, RecordingName,
+    Big, Direction, EventGroup, Fate, FlowLeg, FlowSummary, Gaps, PolicyNote, RecordingName,
 };
 use contrail_query::{Grain, Policy};
 use contrail_recording::{Error, Recording, RecordingId, Side};
@@ -47,6 +47,9 @@ impl Flow {
         if self.direction == Direction::Sources {
             legs.reverse();
         }
+        legs.extend(
+            self.gaps.iter().map(|&(id, gaps)| leg_of_gaps(self.name_of(id, &names), gaps)),
+        );
         FlowSummary {
             note: PolicyNote::new(policy, names.first().and_then(|asked| asked.kept_from)),
             direction: self.direction,
@@ -122,15 +125,18 @@ impl Flow {
         self.parts.iter().filter(move |part| part.recording == recording).filter(is_chosen)
     }
 
+    fn name_of(&self, id: RecordingId, names: &[RecordingName]) -> String {
+        let place = self.recordings.iter().position(|&known| known == id);
+        place.map_or_else(|| id.to_string(), |place| names[place].name.clone())
+    }
+
     fn leg(&self, part: &Part, tally: Tally, names: &[RecordingName]) -> FlowLeg {
-        let name_of = |id| {
-            let place = self.recordings.iter().position(|&known| known == id);
-            place.map_or_else(|| id.to_string(), |place| names[place].name.clone())
-        };
+        let name_of = |id| self.name_of(id, names);
         let Tally { events, bytes, first_time, peers } = tally;
         let mut leg = FlowLeg {
             recording_name: name_of(part.recording),
             fate: part.fate,
+            in_doubt: part.is_in_doubt(),
             into_name: part.into.map(name_of),
             events,
             bytes,
@@ -140,6 +146,25 @@ impl Flow {
         };
         leg.told = tell(&leg, far_side(self.direction));
         leg
+    }
+}
+
+/// A flow runs one way in time, so it meets only one of the gaps.
+fn leg_of_gaps(name: String, gaps: Gaps) -> FlowLeg {
+    let (fate, lost) = match gaps.unsaved_after {
+        Some(_) => (Fate::Unsaved, "What it has passed on since then"),
+        None => (Fate::Expired, "What it had got by then"),
+    };
+    FlowLeg {
+        told: format!("{name} {gaps}. {lost} was NOT FOLLOWED."),
+        recording_name: name.clone(),
+        fate,
+        in_doubt: true,
+        into_name: Some(name),
+        events: Big(0),
+        bytes: Big(0),
+        first_time: gaps.unsaved_after.or(gaps.expired_before).unwrap_or_default(),
+        peers: Vec::new(),
     }
 }
 
@@ -173,10 +198,15 @@ fn tell(leg: &FlowLeg, side: Side) -> String {
             stops(format!("the other end may be in {other}, whose kept part begins too late"))
         }
         Fate::Ended => "on no connection".into(),
-        Fate::Unaddressed => "on channels whose addresses were not recorded".into(),
+        Fate::Unaddressed => {
+            "on channels whose addresses were not recorded. They were NOT FOLLOWED".into()
+        }
         Fate::Unrecorded => leaves("the other end is unrecorded, left out, or not yours to read"),
-        Fate::Ambiguous => leaves("several recorded connections fit"),
-        Fate::Differs => leaves("the other end's recording has other bytes"),
+        Fate::Ambiguous => stops("several recorded connections fit".into()),
+        Fate::Differs => stops("the other end's recording has other bytes".into()),
+        Fate::Missing if leg.in_doubt => {
+            stops(format!("{other} is at the other end, but its recording lacks these bytes"))
+        }
         Fate::Missing => leaves("the other end's recording does not have these bytes"),
         Fate::NotFollowed => {
             "that were NOT FOLLOWED, since the flow had crossed too many times".into()

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use contrail_api::{Direction, Fate, SavedRecording};
-use contrail_flows::{Flow, Outline, Scope, Service, Site, follow};
+use contrail_api::{Direction, Fate, KnownSpan, Lifetime};
+use contrail_flows::{Demand, Flow, Outline, Scope, Site, follow};
 use contrail_machine::InstructionCount;
 use contrail_query::sets::{self, Block};
 use contrail_query::{Policy, Query, Range, Selector, Term, canonical_text};
@@ -87,14 +87,9 @@ impl Recorded {
 
     fn follow(&self, start: usize, direction: Direction, query: Query, times: Range) -> Flow {
         let service = |(_, recording): &(_, Recording)| {
-            let (first, last) = recording.manifest().times().unwrap();
-            let is_unfinished = recording.facts().end == Ending::CutShort;
-            Service {
-                unsaved: is_unfinished.then_some(Range { first: last.0, last: u64::MAX }),
-                expired: (!recording.start().is_zero())
-                    .then_some(Range { first: 0, last: first.0 }),
-                ..Service::new(recording.id(), Range { first: first.0, last: last.0 })
-            }
+            let span = KnownSpan::of_recording(recording, Lifetime::default());
+            let span = futures::executor::block_on(span).unwrap();
+            Demand { direction, times, asked_at: u64::MAX }.service(recording.id(), span, None)
         };
         let (start, others) = (service(&self.0[start]), self.0.iter().map(service));
         let scope = Scope::new(direction, query.policy, times, start, others).unwrap();
@@ -120,8 +115,21 @@ impl Recorded {
 
     /// How many bytes of each service have each fate, if all that came in on `socket` is followed.
     fn fates_of_sinks(&self, socket: Socket) -> Vec<(usize, Fate, u64)> {
+        self.fates(&self.sinks_of(socket, Range::ALL))
+    }
+
+    fn sinks_of(&self, socket: Socket, times: Range) -> Flow {
         let query = Query { sources: on(socket), ..Query::default() };
-        self.fates(&self.follow(socket.service, Direction::Sinks, query, Range::ALL))
+        self.follow(socket.service, Direction::Sinks, query, times)
+    }
+
+    /// The flow from `socket` must be complete, and equal the joined passes.
+    fn check_sinks(&self, system: &System, socket: Socket) {
+        let query = Query { sources: on(socket), ..Query::default() };
+        let flow = self.sinks_of(socket, Range::ALL);
+        let expected = system.joined_sinks(socket.service, &query, pass);
+        assert_eq!(self.bytes(&flow, |fate| fate != Fate::Entered), expected);
+        assert!(flow.is_complete());
     }
 
     fn fates(&self, flow: &Flow) -> Vec<(usize, Fate, u64)> {
@@ -132,6 +140,10 @@ impl Recorded {
         }
         counts.into_iter().map(|((service, fate), bytes)| (service, fate, bytes)).collect()
     }
+}
+
+fn pass(guest: &Guest, query: &Query) -> Vec<contrail_query::Row> {
+    contrail_oracle::rows(query, |pass| _ = guest.run(pass))
 }
 
 fn on(socket: Socket) -> Selector {
@@ -159,9 +171,6 @@ fn random_systems_equal_their_sequential_passes_joined() {
             let query = match direction {
                 Direction::Sinks => Query { sources: asked, policy, ..Query::default() },
                 Direction::Sources => Query { sinks: asked, policy, ..Query::default() },
-            };
-            let pass = |guest: &Guest, query: &Query| {
-                contrail_oracle::rows(query, |pass| _ = guest.run(pass))
             };
             let expected = match direction {
                 Direction::Sinks => system.joined_sinks(start, &query, pass),
@@ -201,14 +210,16 @@ fn pass_on(system: &mut System, port: u16, text: &[u8]) -> Socket {
 }
 
 #[test]
-fn a_port_that_is_used_again_is_told_apart_by_its_time_or_its_bytes_or_not_at_all() {
+fn a_port_that_is_used_again_is_told_apart_by_its_time_its_bytes_or_its_order() {
     let mut system = System::with_services(2);
-    let [twin, _] = [b"ping"; 2].map(|text| pass_on(&mut system, 5000, text));
+    let twins = [b"ping"; 2].map(|text| pass_on(&mut system, 5000, text));
     let distinct = pass_on(&mut system, 5000, b"pong!");
     system.wait(30);
     let late = pass_on(&mut system, 5000, b"ping");
     let site = Recorded::new(system.guests());
-    assert_eq!(site.fates_of_sinks(twin), [(0, Fate::Ambiguous, 4)]);
+    for twin in twins {
+        site.check_sinks(&system, twin);
+    }
     assert_eq!(site.fates_of_sinks(distinct), [(0, Fate::Crossed, 5), (1, Fate::Ended, 5)]);
     assert_eq!(site.fates_of_sinks(late), [(0, Fate::Crossed, 4), (1, Fate::Ended, 4)]);
 }
@@ -220,6 +231,7 @@ fn a_connection_with_a_twin_on_its_own_side_is_ambiguous() {
     let [client, _] = [b"ping"; 2].map(|text| pass_on(&mut twice, 5000, text));
     let site = Recorded::new(vec![twice.guests().remove(0), once.guests().remove(1)]);
     assert_eq!(site.fates_of_sinks(client), [(0, Fate::Ambiguous, 4)]);
+    assert!(!site.sinks_of(client, Range::ALL).is_complete());
 }
 
 #[test]
@@ -235,6 +247,10 @@ fn a_flow_leaves_where_the_other_end_is_unrecorded_lacks_its_bytes_or_has_others
         system.read(far, 9, TO_LOG);
         (system, client)
     });
+    for (backend, is_complete) in [(&system, true), (&other, false)] {
+        let site = Recorded::new(vec![system.guests().remove(0), backend.guests().remove(1)]);
+        assert_eq!(site.sinks_of(client, Range::ALL).is_complete(), is_complete);
+    }
     let fates = |guests| Recorded::new(guests).fates_of_sinks(client);
     assert_eq!(fates(vec![system.guests().remove(0)]), [(0, Fate::Unrecorded, 16)]);
     assert_eq!(
@@ -318,30 +334,15 @@ fn a_flow_is_not_complete_where_an_unfinished_run_ends_before_its_connection_or_
 fn a_run_that_has_been_silent_for_hours_leaves_only_connections_to_its_address_in_doubt() {
     let mut system = System::with_services(2);
     system.accept(1, "192.0.2.9:4001");
-    let (saved, saved_until) = (system.guests().remove(1), system.now().to_string());
+    let saved = system.guests().remove(1);
     system.wait(5 * 3600);
     let stranger = system.accept(0, "192.0.2.9:4000");
     system.receive(stranger, b"echo", Route::to(stranger));
     let client = pass_on(&mut system, 5000, b"abc");
     let mut site = Recorded::new(system.guests());
     site.end_early(1, &saved);
-    let claim = serde_json::json!({
-        "id": site.0[1].1.id().to_string(), "name": "back", "owner": "ann", "readers": [],
-        "uploaded_unix_seconds": 0, "chunks": 0, "stored_bytes": "0", "labels": {}, "held": false,
-        "first_time": saved_until, "last_time": saved_until, "saved_until": saved_until,
-        "facts": {
-            "instructions": "0", "inputs": "0", "input_bytes": "0", "outputs": "0",
-            "output_bytes": "0", "output_sha256": "", "end": "cut_short",
-        },
-    });
-    let claim: SavedRecording = serde_json::from_value(claim).unwrap();
-    let front = Service::new(site.0[0].1.id(), Range::only(system.now()));
-    let back = Service::of_claim(&claim, &[], None).unwrap();
-    let scope = Scope::new(Direction::Sinks, Policy::Data, Range::ALL, front, [back]).unwrap();
-    for (socket, fates) in [(client, (0, Fate::Unsaved, 3)), (stranger, (0, Fate::Unrecorded, 4))] {
-        let query = scope.first_query(Query { sources: on(socket), ..Query::default() }).unwrap();
-        assert_eq!(site.fates(&follow(&site, &scope, query).unwrap()), [fates]);
-    }
+    assert_eq!(site.fates_of_sinks(client), [(0, Fate::Unsaved, 3)]);
+    assert_eq!(site.fates_of_sinks(stranger), [(0, Fate::Unrecorded, 4)]);
 }
 
 #[test]
@@ -363,5 +364,91 @@ fn a_flow_is_not_complete_where_either_end_has_lost_the_opening_of_a_pooled_conn
         assert!(!flow.is_complete());
         assert_eq!(site.fates(&flow), [(0, Fate::Expired, 3)]);
         assert_eq!(flow.recordings.last(), Some(&site.0[trimmed].1.id()));
+    }
+}
+
+#[test]
+fn a_silent_run_is_in_doubt_at_an_address_that_it_had_only_in_its_middle() {
+    let mut system = System::with_services(2);
+    let chatter = |system: &mut System| {
+        let client = system.accept(1, "192.0.2.9:4001");
+        (0..2100).for_each(|_| system.receive(client, b".", TO_LOG));
+    };
+    chatter(&mut system);
+    system.open(1, "open", "192.0.2.9:4002".parse().unwrap(), "10.9.9.9:80".parse().unwrap());
+    chatter(&mut system);
+    let saved = system.guests().remove(1);
+    system.wait(5 * 3600);
+    let client = system.accept(0, "10.9.9.9:4000");
+    system.receive(client, b"echo", Route::to(client));
+    let mut site = Recorded::new(system.guests());
+    site.end_early(1, &saved);
+    assert_eq!(site.fates_of_sinks(client), [(0, Fate::Unsaved, 4)]);
+}
+
+#[test]
+fn a_flow_crosses_into_a_stalled_backend_and_back() {
+    let mut system = System::with_services(2);
+    pass_on(&mut system, 5000, b"card");
+    system.wait(60);
+    let client = system.accept(0, "192.0.2.1:4000");
+    let [near, far] = system.connect_slowly(0, 1, 5000, 300);
+    system.receive(client, b"card", Route::to(near));
+    system.read(far, 4, Route::to(far));
+    system.read(near, 4, Route::to(client));
+    let site = Recorded::new(system.guests());
+    site.check_sinks(&system, client);
+    site.check_sinks(&system, far);
+}
+
+#[test]
+fn a_listener_of_a_recorded_service_is_never_called_unrecorded() {
+    let mut system = System::with_services(2);
+    system.accept(1, "192.0.2.9:4001");
+    let without_the_connection = system.guests().remove(1);
+    let client = pass_on(&mut system, 5000, b"card");
+    let site = Recorded::new(vec![system.guests().remove(0), without_the_connection]);
+    assert_eq!(site.fates_of_sinks(client), [(0, Fate::Missing, 4)]);
+    assert!(!site.sinks_of(client, Range::ALL).is_complete());
+}
+
+#[test]
+fn a_flow_that_rests_in_an_unfinished_run_is_complete_only_up_to_what_that_has_saved() {
+    let mut system = System::with_services(2);
+    let (client, stored_at) = (pass_on(&mut system, 5000, b"card"), system.now());
+    system.wait(60);
+    pass_on(&mut system, 5001, b"other");
+    for unfinished in [0, 1] {
+        let mut site = Recorded::new(system.guests());
+        site.end_early(unfinished, &system.guests()[unfinished]);
+        assert!(!site.sinks_of(client, Range::ALL).is_complete());
+        assert!(site.sinks_of(client, Range { first: 0, last: stored_at }).is_complete());
+    }
+}
+
+#[test]
+fn a_flow_back_into_a_run_whose_start_has_expired_is_complete_only_from_what_that_has_kept() {
+    let mut system = System::with_services(2);
+    let [near, far] = system.connect(0, 1, 5000);
+    let feed = system.accept(0, "198.51.100.7:5000");
+    system.receive(feed, b"9550", Route::to(near));
+    system.read(far, 4, Route { slot: 1, ..TO_LOG });
+    for port in 5001..5020 {
+        system.wait(60);
+        pass_on(&mut system, port, b"other");
+    }
+    let (asked_at, client) = (system.now(), system.accept(0, "192.0.2.1:4000"));
+    let [near, far] = system.connect(0, 1, 5020);
+    system.receive(client, b"tea?", Route::to(near));
+    system.read(far, 4, Route { slot: 1, mixing: Mixing::Swap, ..Route::to(far) });
+    system.read(near, 4, Route::to(client));
+    for trimmed in [0, 1] {
+        let mut site = Recorded::new(system.guests());
+        site.expire_first_half(trimmed);
+        let is_complete_from = |first| {
+            let query = Query { sinks: on(client), ..Query::default() };
+            site.follow(0, Direction::Sources, query, Range { first, last: u64::MAX }).is_complete()
+        };
+        assert!(!is_complete_from(0) && is_complete_from(asked_at));
     }
 }

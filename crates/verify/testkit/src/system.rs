@@ -189,9 +189,21 @@ impl System {
 
     /// The client's end, and the server's. `port` is the client's.
     pub fn connect(&mut self, client: usize, server: usize, port: u16) -> [Socket; 2] {
+        self.connect_slowly(client, server, port, 0)
+    }
+
+    /// The server accepts the client only after so many `seconds`.
+    pub fn connect_slowly(
+        &mut self,
+        client: usize,
+        server: usize,
+        port: u16,
+        seconds: u64,
+    ) -> [Socket; 2] {
         let (near, far) = (address_of(client, port), address_of(server, 7000));
-        let ends =
-            [self.open(client, "connected", far, near), self.open(server, "open", near, far)];
+        let dialled = self.open(client, "connected", far, near);
+        self.wait(seconds);
+        let ends = [dialled, self.open(server, "open", near, far)];
         for [from, to] in [ends, [ends[1], ends[0]]] {
             self.wires.push(Wire { from, to, under_way: VecDeque::new() });
         }
@@ -257,7 +269,14 @@ impl System {
         self.services.iter().map(guest).collect()
     }
 
-    fn open(&mut self, service: usize, verb: &str, peer: SocketAddr, local: SocketAddr) -> Socket {
+    /// One end of a connection. `verb` is `open` or `connected`.
+    pub fn open(
+        &mut self,
+        service: usize,
+        verb: &str,
+        peer: SocketAddr,
+        local: SocketAddr,
+    ) -> Socket {
         let channel = self.services[service].next_channel;
         self.services[service].next_channel += 1;
         let [peer, local] = [peer, local].map(|end| format!("{} {}", end.ip(), end.port()));

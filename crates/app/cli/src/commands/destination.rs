@@ -23,6 +23,7 @@ use crate::{
     cluster::{self, Cluster},
     exit::bad_input,
     output, progress,
+    pulse::Pulse,
     recording_folder::RecordingFolder,
     signals::Signals,
     spooling::{Leftovers, SpoolRoot, Spooling, mention_length},
@@ -95,8 +96,10 @@ impl Destination {
         };
         let _folder = claim(path).map_err(|error| run.cannot_begin(&mut *traffic, error))?;
         let saving = run.saving_to_disk(path, announce);
+        let mut pulse = Pulse::start(path, saving.latest_event.clone());
         let outcome =
             recording_store(path).and_then(|store| run.record(store, &mut *traffic, Some(saving)));
+        let outcome = outcome.inspect(|recording| pulse.end_with(recording));
         self.describe(&outcome.map_err(|error| failure(error, path.display()))?).await
     }
 

@@ -2,18 +2,17 @@
 
 use std::iter::Peekable;
 
-use anyhow::ensure;
-use contrail_api::EventSearch;
-use contrail_api::KeptFrom;
+use anyhow::{anyhow, ensure};
+use contrail_api::{EventSearch, Gaps, KeptFrom, RecordingFilter, unix_nanoseconds};
 use contrail_machine::Event;
 use contrail_query::{Range, RunSet, Term};
 use contrail_recording::{Ending, EventBytes, Hit, Legend, Needle, Recording, Side};
 use contrail_views::EventFilter;
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
-    exit::ClosedPipe,
+    exit::{ClosedPipe, bad_input},
     finding::{Hits, Home},
     listing::{Entry, Filter, Search, Style},
     many::{Labels, Run},
@@ -93,6 +92,8 @@ struct Searched {
     /// Where it begins, if its run's start has expired.
     #[serde(skip_serializing_if = "Option::is_none")]
     kept_from: Option<KeptFrom>,
+    #[serde(flatten)]
+    gaps: Gaps,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -103,25 +104,51 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let sides = [(Side::Inputs, inputs.or(both)), (Side::Outputs, outputs.or(both))];
     let wanted = Wanted { sides, search: search.filter()?, request: search.request(), filter };
     let mut printer = Printer { style, listed: 0, more: false };
+    let asked_at = unix_nanoseconds();
+    let until_now = |times: Range| Range { last: times.last.min(asked_at), ..times };
     if target.is_pattern() {
-        return search_many(&target.runs(&labels, &wanted.filter).await?, &wanted, printer).await;
+        let (from, to) = wanted.filter.times();
+        let filter = RecordingFilter::of_runs(Some(target.as_typed()), labels.joined(), from, to);
+        let filter = filter.map_err(|problem| bad_input(anyhow!(problem)))?;
+        let times = until_now(filter.times());
+        let runs = target.runs(&labels, &filter, times.last).await?;
+        return search_many(&runs, times, &wanted, printer).await;
     }
     labels.expect_none()?;
     let recording = target.open().await?;
+    for (side, numbers) in sides {
+        if let Some(expiry) = numbers.and_then(|it| recording.start().expiry_of(side, it.last)) {
+            return Err(bad_input(anyhow!(expiry)));
+        }
+    }
     let term = wanted.filter.term(&recording).await?;
+    let gaps = target.known_span().await?.gaps_in(until_now(term.time));
+    if !gaps.is_empty() {
+        say!("The run {gaps}.");
+    }
     printer.begin()?;
     printer.list(&recording, &target.home().await?, None, term, &wanted)?;
-    printer.end("")
+    let mut keys = json!(gaps);
+    if let Some(kept_from) = KeptFrom::of(recording.start()) {
+        keys["kept_from"] = json!(kept_from);
+    }
+    printer.end(&keys)
 }
 
 /// A recording that cannot be searched does not stop the others, but the command fails in the end.
-async fn search_many(runs: &[Run], wanted: &Wanted, mut printer: Printer) -> anyhow::Result<()> {
+async fn search_many(
+    runs: &[Run],
+    times: Range,
+    wanted: &Wanted,
+    mut printer: Printer,
+) -> anyhow::Result<()> {
     let mut outcomes = Vec::new();
     printer.begin()?;
     for run in runs {
         let mut outcome = Searched { name: run.name(), ..Searched::default() };
         let mut search = async || {
-            let recording = run.open().await?;
+            let (recording, span) = run.open(times.last).await?;
+            outcome.gaps = span.gaps_in(times);
             outcome.unfinished = recording.facts().end == Ending::CutShort;
             outcome.kept_from = KeptFrom::of(recording.start());
             let term = wanted.filter.term(&recording).await?;
@@ -136,13 +163,13 @@ async fn search_many(runs: &[Run], wanted: &Wanted, mut printer: Printer) -> any
         }
         outcomes.push(outcome);
     }
-    let searched = outcomes.iter().filter(|outcome| outcome.searched).count();
+    let searched = outcomes.iter().filter(|it| it.searched && it.gaps.is_empty()).count();
     let complete = searched == outcomes.len();
-    printer.end(&format!(", \"complete\": {complete}, \"recordings\": {}", json!(outcomes)))?;
-    for Searched { name, unfinished, kept_from, error, .. } in &outcomes {
+    printer.end(&json!({"complete": complete, "recordings": outcomes}))?;
+    for Searched { name, gaps, kept_from, error, .. } in &outcomes {
         let notes = [
             error.as_ref().map(|error| format!("{name} was NOT searched: {error}")),
-            unfinished.then(|| format!("{name} is searched only as far as it has been saved.")),
+            (!gaps.is_empty()).then(|| format!("{name} {gaps}, so only a part of it is searched.")),
             kept_from.map(|kept_from| format!("{name}: {kept_from}")),
         ];
         notes.iter().flatten().for_each(|note| say!("{}", output::escaped(note)));
@@ -210,8 +237,11 @@ impl Printer {
         })
     }
 
-    /// `further_keys` go at the end of the JSON object.
-    fn end(self, further_keys: &str) -> anyhow::Result<()> {
+    /// The keys of `further` go at the end of the JSON object.
+    fn end(self, further: &Value) -> anyhow::Result<()> {
+        let keys = further.as_object().into_iter().flatten();
+        let further_keys =
+            String::from_iter(keys.map(|(key, value)| format!(", \"{key}\": {value}")));
         let Printer { style, listed, more } = self;
         match (style.json, more, listed) {
             (true, ..) => output::line(format!("\n], \"more\": {more}{further_keys}}}")),

@@ -142,7 +142,7 @@ fn print_with(
     json: bool,
 ) -> anyhow::Result<()> {
     if json {
-        return output::json(&RecordingList { recordings });
+        return output::json(&RecordingList::from(recordings));
     }
     let line = |[id, from, to, instructions, stored, owner, name]: [&str; 7]| {
         output::line(format!(

@@ -53,6 +53,10 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         (None, Some(name)) => {
             let until = times_between(None, at, &recording).await?;
+            if at.is_some() {
+                let checked = target.known_span().await?.check_instant(until.last);
+                checked.map_err(|problem| bad_input(anyhow!(problem)))?;
+            }
             of_variable(sandbox, &name, at.map(|_| Time(until.last))).await?
         }
         (None, None) => at_the_fault(&target, sandbox).await?,

@@ -340,4 +340,9 @@ async fn a_run_whose_saves_lag_makes_a_flow_incomplete_and_one_that_is_idle_does
     let flow = ask().await;
     assert_eq!((&flow[0], &flow[1]), (&1.into(), &false.into()));
     assert!(flow[2].as_array().unwrap().contains(&serde_json::json!(["unsaved", null])), "{flow}");
+    let search = site.run("events new* --json", "").await;
+    let found: Value = serde_json::from_slice(&search.stdout).unwrap();
+    assert_eq!((search.status.code(), &found["complete"]), (Some(1), &false.into()));
+    let page: ManyEventsPage = json(&site.client, "/v1/events?names=new*").await;
+    assert_eq!((&*page.recording.unwrap().name, page.failure.is_some()), ("new", true));
 }

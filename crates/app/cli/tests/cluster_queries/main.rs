@@ -23,6 +23,7 @@ mod half_alive;
 mod harness;
 mod heavy_recordings;
 mod links;
+mod live_flows;
 mod on_demand;
 mod outages;
 mod quick_queries;

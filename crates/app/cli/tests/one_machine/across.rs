@@ -94,3 +94,22 @@ fn a_pattern_searches_every_folder_and_says_which_it_has_not() {
     folder.fails("contrail events 'shed-*'", 2, &["nothing was searched"]);
     folder.fails("contrail events 'shop-*' --from 06:00", 2, &["needs a date"]);
 }
+
+#[test]
+fn a_folder_is_named_before_its_first_length_and_searched_once_its_recorder_is_killed() {
+    let folder = shop();
+    folder.write("guest.elf", contrail_testkit::echo_elf(100));
+    let options = ["--out", "shop-young", "--checkpoint-every", "3600s"];
+    let recorder = crate::live::Recorder::start_with(&folder, &options);
+    recorder.connect().ask("card");
+    folder.ok("timeout 120 sh -c 'until ls shop-young | grep -qx -e interim -e manifest; do sleep 0.1; done'");
+    let search = || {
+        let found = folder.run("contrail events 'shop-*' --inputs --contains card --json").stdout;
+        serde_json::from_slice::<Value>(&found).unwrap()
+    };
+    let found = search();
+    assert_eq!(found["recordings"][2]["name"], "shop-young");
+    assert!(found["complete"] == false || found["events"][0].is_object(), "{found}");
+    drop(recorder);
+    assert_eq!(search()["events"][0]["recording_name"], "shop-young");
+}

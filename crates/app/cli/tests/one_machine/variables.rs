@@ -1,5 +1,13 @@
 //! `sources --variable` shows a value by its type.
 
+use std::ops::ControlFlow;
+
+use contrail_machine::{Channel, InstructionCount, Time};
+use contrail_recording::{
+    Message, Options, RetentionOrder, Saving, TrafficReader, TrafficWriter, create_folder,
+    record_and_save,
+};
+
 use crate::questions::{RECORD, built};
 
 #[test]
@@ -15,4 +23,35 @@ fn a_double_is_shown_as_a_number_and_an_untyped_variable_as_bytes() {
     folder.ok(&format!("riscv64-unknown-elf-strip --strip-debug shop.elf && {RECORD} untyped"));
     let told = folder.ok("contrail sources untyped --variable rate");
     assert!(told.contains(r#"    "H\xe1z\x14\xaeG\xf1?"  (its type is unknown"#), "{told}");
+}
+
+#[test]
+fn a_variable_has_no_value_at_a_time_that_has_expired_or_is_not_saved() {
+    let source = "#include <contrail.h>\nvolatile int count; \
+                  int main(void) { for (char byte; contrail_recv(&byte, 1).length;) count++; }";
+    let (folder, mut traffic) = (built(source, &[]), Vec::new());
+    let mut writer = TrafficWriter::new(&mut traffic).unwrap();
+    for second in 1..=500 {
+        let time = Time(second * 1_000_000_000);
+        writer.write(&Message { time, channel: Channel(100), bytes: vec![0] }).unwrap();
+    }
+    writer.finish().unwrap();
+    // A message that breaks off leaves the run unfinished.
+    traffic.push(0);
+    let (saving, saved) = (Saving::continuous(Box::new(|_| {})), InstructionCount(u64::MAX));
+    let (keep_from, key_period) = (InstructionCount(2000), Default::default());
+    saving.retention.set(Some(RetentionOrder { keep_from, saved, key_period }));
+    let (store, elf) = (create_folder(&folder.path("rec")), std::fs::read(folder.path("shop.elf")));
+    let (mut traffic, options) =
+        (TrafficReader::new(&traffic[..]).unwrap(), Options::checkpoint_every(500));
+    let carry_on = &mut |_| ControlFlow::Continue(());
+    _ = record_and_save(store.unwrap(), &elf.unwrap(), &mut traffic, &options, carry_on, saving);
+
+    let ask = "contrail sources rec --variable count --json --at";
+    assert_eq!(folder.json(&format!("{ask} 00:08:00"))["variable"]["value"], "480");
+    folder.fails(&format!("{ask} 00:00:03"), 2, &["has expired before"]);
+    folder.fails(&format!("{ask} 00:09:00"), 2, &["saved only up to 1970-01-01T00:08:20"]);
+    folder.fails("contrail events rec --inputs 1", 2, &["input 1 has expired"]);
+    let found = folder.json("contrail events rec --contains absent --json");
+    assert!(found["kept_from"].is_object() && found["expired_before"].is_string(), "{found}");
 }

@@ -1,15 +1,14 @@
 //! Choosing the recordings, and their lengths, that a new query across services may look into.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use contrail_api::{
-    Across, ApiError, QueryStatus, RecordingFilter, SavedRecording, Token, times_between,
+    Across, ApiError, Direction, KnownSpan, Newcomer, QueryStatus, RecordingFilter, RecordingList,
+    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, SavedRecording, Token, times_between, unix_nanoseconds,
 };
-use contrail_catalog::Newcomer;
-use contrail_flows::{Scope, latest_time_asked, must_wait_for, must_wait_for_newcomer};
-use contrail_query::Range;
+use contrail_flows::{Demand, Scope, latest_time_asked};
+use contrail_query::{Query, Range};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -22,14 +21,15 @@ use crate::queries::{Question, SavedAcross, flow_error};
 use crate::service::{Service, unreadable};
 
 const CHECKS_AT_ONCE: usize = 16;
-/// A recorder sends every 3 to 8 s, and a client gives a node 20 s.
-const SAVES_WAIT_MAX: Duration = Duration::from_secs(10);
-const SAVES_POLL_PERIOD: Duration = Duration::from_millis(500);
 
-/// What the user may read and has chosen, less the run that is asked about.
+/// What the user may read and has chosen, at one moment.
 #[derive(Clone)]
-struct OtherRuns {
-    claims: Vec<SavedRecording>,
+struct Runs {
+    /// The run that is asked about, at the length that the flow is to go through.
+    own: (SavedRecording, KnownSpan),
+    others: Vec<(SavedRecording, KnownSpan)>,
+    /// The claims whose names later runs have taken.
+    superseded: HashSet<String>,
     /// The times of those that have saved nothing yet.
     newcomers: Vec<Range>,
 }
@@ -60,89 +60,119 @@ async fn widen(
     question: Question,
     asked: Across,
 ) -> Result<Question, ApiError> {
-    let deadline = Instant::now() + SAVES_WAIT_MAX;
+    let (asked_at, deadline) = (unix_nanoseconds(), Instant::now() + SAVES_WAIT_MAX);
     let start = service.describe(token, question.recording).await?;
-    let [first, last] = [start.first_time, start.last_time].map(|it| it.unwrap_or_default().0);
-    let first_claim = (question.recording, start.claim);
-    let start = contrail_flows::Service::new(question.recording, Range { first, last });
-    let times = times_between(asked.from, asked.to, start.times).map_err(malformed)?;
-    let scope_with = |others| {
-        Scope::new(asked.direction, question.query.policy, times, start, others).map_err(flow_error)
+    let (direction, events) = (asked.direction, KnownSpan::of_claim(&start, &[]).events);
+    let times = times_between(asked.from, asked.to, events).map_err(malformed)?;
+    let demand = Demand { direction, times, asked_at };
+    let scope_with = |own, others| {
+        Scope::new(direction, question.query.policy, times, own, others).map_err(flow_error)
     };
-    let query = scope_with(Vec::new())?.first_query(question.query.clone()).map_err(flow_error)?;
+    let alone = scope_with(contrail_flows::Service::new(question.recording, events), Vec::new())?;
+    let query = alone.first_query(question.query.clone()).map_err(flow_error)?;
 
-    let (names, labels) = (asked.names.clone(), asked.labels.clone());
-    let filter = RecordingFilter { names, labels, ..RecordingFilter::default() };
-    // A longer length of the query's own run would be a rival for each of its connections.
-    let own = service.claims_holding(Subject::Recording(start.recording)).await?;
-    let other_runs = || async {
-        // In this order, a run whose first save comes in between is in both lists, and not in neither.
-        let mut newcomers = service.newcomers(token).await?;
-        let mut claims = names::readable(service, token, &filter).await?;
-        newcomers.retain(|Newcomer { upload, label, .. }| {
-            let upload = upload.to_string();
-            filter.fits_names_and_labels(&[&label.name], &label.tags)
-                && claims.iter().all(|saved| saved.claim != upload)
-        });
-        if claims.is_empty()
-            && newcomers.is_empty()
-            && (asked.names.is_some() || asked.labels.is_some())
-        {
-            return Err(malformed("no recording that you may read has those names and labels"));
-        }
-        claims.retain(|claim| !own.contains(&claim.claim));
-        Ok::<_, ApiError>(OtherRuns { claims, newcomers: newcomers.iter().map(times_of).collect() })
+    let own_claims = service.claims_holding(Subject::Recording(question.recording)).await?;
+    let list_runs = || async {
+        Runs::among(names::readable(service, token).await?, &start, &own_claims, &query, &asked)
     };
-    let when_asked = other_runs().await?;
+    let when_asked = list_runs().await?;
     let mut runs = when_asked.clone();
-    let when_asked = HashMap::<_, _>::from_iter(when_asked.claims.iter().map(|it| (&it.claim, it)));
+    let when_asked =
+        HashMap::<_, _>::from_iter(when_asked.all().map(|(it, span)| (&it.claim, *span)));
     let earlier = |claim: &SavedRecording| when_asked.get(&claim.claim).copied();
-    let any_lags = |runs: &OtherRuns, time: u64| {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        let time = time.min(times.last);
-        runs.claims.iter().any(|claim| must_wait_for(claim, earlier(claim), time, now))
-            || runs.newcomers.iter().any(|&times| must_wait_for_newcomer(times, time, now))
+    let any_lags = |runs: &Runs, sink: u64| {
+        let mut needed = runs.all().skip((direction == Direction::Sources).into());
+        needed.any(|(claim, span)| demand.must_wait_for(*span, earlier(claim), sink))
+            || runs.newcomers.iter().any(|&times| demand.must_wait_for_newcomer(times, sink))
     };
-    if any_lags(&runs, last) {
-        let time = latest_time(service, token, &question, &asked).await?;
-        while any_lags(&runs, time) && Instant::now() < deadline {
+    if any_lags(&runs, events.last) {
+        let sink = latest_time(service, token, &question).await?;
+        while any_lags(&runs, sink) && Instant::now() < deadline {
             sleep(SAVES_POLL_PERIOD).await;
-            runs = other_runs().await?;
+            runs = list_runs().await?;
         }
     }
-    let OtherRuns { claims, newcomers } = runs;
-    let service_of = |claim| contrail_flows::Service::of_claim(claim, &claims, earlier(claim));
-    let others: Vec<_> =
-        claims.iter().map(service_of).collect::<Result<_, _>>().map_err(malformed)?;
-    let scope = scope_with(others.clone())?.with_newcomers(&newcomers);
+    let (mut services, mut held) = (Vec::new(), HashMap::new());
+    for (claim, span) in runs.all() {
+        let found = demand.service(parse("recording ID", &claim.id)?, *span, earlier(claim));
+        let is_open_ended = span.unsaved.is_some_and(|times| times.last == u64::MAX);
+        let has_overlapped = is_open_ended && runs.superseded.contains(&claim.claim);
+        services.push(if has_overlapped { found.superseded() } else { found });
+        held.insert(found.recording, &claim.claim);
+    }
+    let own = services.remove(0);
+    let mut scope = scope_with(own, services)?.with_newcomers(&runs.newcomers);
+    if own.recording != question.recording {
+        scope = scope.asked_about_shorter_length(start.facts.inputs.0);
+    }
 
     // A length of a growing run is kept only if somebody uses it.
     let used = Vec::from_iter(scope.growing_lengths());
     let checks = stream::iter(used).map(|id| service.authorize(token, Subject::Recording(id)));
     checks.buffer_unordered(CHECKS_AT_ONCE).count().await;
-    let held = others.iter().zip(&claims).map(|(other, it)| (other.recording, it.claim.clone()));
-    let held = HashMap::<_, _>::from_iter(held.chain([first_claim]));
-    let claims = scope.recordings().map(|id| parse("claim", &held[&id]));
+    let claims = scope.recordings().map(|id| parse("claim", held[&id]));
     let across = SavedAcross { claims: claims.collect::<Result<_, _>>()?, asked, scope };
     Ok(Question { query, across: Some(Arc::new(across)), ..question })
 }
 
-fn times_of(newcomer: &Newcomer) -> Range {
-    let ended = newcomer.ended_unix_milliseconds.unwrap_or(u64::MAX);
-    let [first, last] =
-        [newcomer.started_unix_milliseconds, ended].map(|it| it.saturating_mul(1_000_000));
-    Range { first, last }
+impl Runs {
+    /// `start` is the length that is asked about, and `own_claims` are those that hold it.
+    fn among(
+        RecordingList { recordings, newcomers }: RecordingList,
+        start: &SavedRecording,
+        own_claims: &[String],
+        query: &Query,
+        asked: &Across,
+    ) -> Result<Runs, ApiError> {
+        let (names, labels) = (asked.names.clone(), asked.labels.clone());
+        let filter = RecordingFilter { names, labels, ..RecordingFilter::default() };
+        let newcomers = newcomers.iter().filter(|it| filter.fits_newcomer(it));
+        let newcomers = Vec::from_iter(newcomers.map(Newcomer::times));
+        let mut others = filter.runs_among(recordings.clone());
+        let has_chosen = asked.names.is_some() || asked.labels.is_some();
+        if has_chosen && others.is_empty() && newcomers.is_empty() {
+            return Err(malformed("no recording that you may read has those names and labels"));
+        }
+        // Another length of the query's own run would be a rival for each of its connections.
+        others.retain(|(claim, _)| !own_claims.contains(&claim.claim));
+
+        let own = recordings.iter().filter(|it| own_claims.contains(&it.claim));
+        let newest = own.cloned().map(SavedRecording::freshest);
+        let newest =
+            newest.max_by_key(|it| (it.facts.instructions.0, it.saved_until.map(|it| it.0)));
+        let own = newest
+            .filter(|it| asked.direction == Direction::Sinks && has_sources(it, start, query));
+        let own = own.unwrap_or_else(|| SavedRecording { saved_until: None, ..start.clone() });
+        let span = KnownSpan::of_claim(&own, &recordings);
+
+        let is_superseded = |claim: &&SavedRecording| {
+            let mut later = recordings.iter().filter(|it| it.started() > claim.started());
+            claim.is_unfinished() && later.any(|it| it.is_namesake_of(claim))
+        };
+        let superseded = recordings.iter().filter(is_superseded).map(|it| it.claim.clone());
+        Ok(Runs { own: (own, span), others, superseded: superseded.collect(), newcomers })
+    }
+
+    fn all(&self) -> impl Iterator<Item = &(SavedRecording, KnownSpan)> {
+        [&self.own].into_iter().chain(&self.others)
+    }
+}
+
+/// Whether a `later` length of a run still has all the inputs that the query selects in an `earlier` one.
+fn has_sources(later: &SavedRecording, earlier: &SavedRecording, query: &Query) -> bool {
+    let [kept, was_kept] = [later, earlier].map(|it| it.facts.kept_from.map_or(0, |it| it.input.0));
+    later.facts.instructions.0 >= earlier.facts.instructions.0
+        && query.sources.terms.iter().all(|term| term.events.first.max(was_kept) >= kept)
 }
 
 async fn latest_time(
     service: &dyn Service,
     token: &Token,
     question: &Question,
-    asked: &Across,
 ) -> Result<u64, ApiError> {
     let turn = Turn::wait(service, Caller(token.clone())).await?;
     let recording = turn.open(service, &question.recording.to_string()).await?;
-    let (query, direction) = (question.query.clone(), asked.direction);
-    let find = move || latest_time_asked(&recording, &query, direction).map_err(unreadable);
+    let query = question.query.clone();
+    let find = move || latest_time_asked(&recording, &query).map_err(unreadable);
     Ok(turn.make(service, question.recording, find).await?.0)
 }

@@ -72,10 +72,15 @@ async fn variable(
     Path(id): Path<String>,
     Parameters(VariableRequest { name, time }): Parameters<VariableRequest>,
 ) -> Result<Json<Variable>, ApiError> {
+    let token = caller.0.clone();
     let turn = Turn::wait_to_inspect(&*service, caller).await?;
     let (recording, times) = {
         let recording = turn.open(&*service, &id).await?;
-        (recording.id(), times_in(&recording, None, time).await?)
+        let times = times_in(&recording, None, time).await?;
+        if time.is_some() {
+            super::times::check_instant(&*service, &token, &recording, times.last).await?;
+        }
+        (recording.id(), times)
     };
     let inspection = ReadVariable { name, time: time.map(|_| Time(times.last)) };
     let variable = inspect_once(&*service, turn.user(), recording, inspection).await?.0;

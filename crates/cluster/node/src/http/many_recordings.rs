@@ -3,9 +3,11 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 use contrail_api::{
-    ApiError, ErrorCode, EventPage, EventSearch, Excerpt, ManyEventsPage, ManyEventsSearch,
-    RecordingFilter, RecordingName, SavedRecording,
+    ApiError, ErrorCode, EventPage, EventSearch, Excerpt, KnownSpan, ManyEventsPage,
+    ManyEventsSearch, Newcomer, RecordingFilter, RecordingList, RecordingName, SAVES_POLL_PERIOD,
+    SAVES_WAIT_MAX, unix_nanoseconds,
 };
+use contrail_query::Range;
 use utoipa_axum::routes;
 
 use super::audit::AuditNote;
@@ -14,12 +16,30 @@ use super::recordings::parse;
 use super::{Shared, SharedRoutes, names, views};
 use crate::access::Subject;
 
+/// A run that is to be searched.
+struct Listed {
+    /// Runs are searched in this order. It stays as it is while a run saves, grows and expires.
+    place: String,
+    /// Its ID is empty if the run has saved nothing.
+    name: RecordingName,
+    span: KnownSpan,
+}
+
+/// Where a search goes on.
+struct Cursor<'a> {
+    /// When the search began.
+    asked_at: u64,
+    place: &'a str,
+    instruction: u64,
+}
+
 pub(super) fn routes() -> SharedRoutes {
     SharedRoutes::new().routes(routes!(search_many_recordings))
 }
 
 /// Finds events in every recording that the caller may read and that fits. Each page is about one
-/// recording. Nothing is known to be absent until a page has no `next`, and none has had a `failure`.
+/// recording. Nothing is known to be absent until a page has no `next`, and none has had a `failure`,
+/// an `expired_before` or an `unsaved_after`. The first page waits up to 10 s for live runs to save.
 #[utoipa::path(get, path = "/v1/events", tag = "views", params(ManyEventsSearch),
     responses((status = OK, body = ManyEventsPage), (status = "default", body = ApiError)))]
 async fn search_many_recordings(
@@ -30,49 +50,90 @@ async fn search_many_recordings(
 ) -> Result<Json<ManyEventsPage>, ApiError> {
     let ManyEventsSearch { names, labels, from, to, start, .. } = request.clone();
     let filter = RecordingFilter::of_runs(names, labels, from, to).map_err(malformed)?;
-    let (place, instruction) = start.as_deref().map_or(Ok(("", 0)), parse_cursor)?;
-    let claims = names::readable(&*service, &token, &filter).await?;
-    let claims = &claims[claims.partition_point(|claim| *place_of(claim) < *place)..];
-    let Some((claim, later)) = claims.split_first() else { return Ok(Json::default()) };
+    let first_page = Cursor { asked_at: unix_nanoseconds(), place: "", instruction: 0 };
+    let Cursor { asked_at, place, instruction } =
+        start.as_deref().map_or(Ok(first_page), parse_cursor)?;
+    let times = Range { last: filter.times().last.min(asked_at), ..filter.times() };
+    let deadline = tokio::time::Instant::now() + SAVES_WAIT_MAX;
+    let runs = loop {
+        let runs = runs_among(names::readable(&*service, &token).await?, &filter)?;
+        let any_lags = runs.iter().any(|run| run.span.is_about_to_save(times.last));
+        if start.is_some() || !any_lags || tokio::time::Instant::now() >= deadline {
+            break runs;
+        }
+        tokio::time::sleep(SAVES_POLL_PERIOD).await;
+    };
+    let runs = &runs[runs.partition_point(|run| *run.place < *place)..];
+    let Some((run, later)) = runs.split_first() else { return Ok(Json::default()) };
+    let cursor = |run: &Listed, instruction| format!("{asked_at}.{}.{instruction}", run.place);
+    let (claim, last_page) = (
+        &run.name,
+        ManyEventsPage {
+            recording: Some(run.name.clone()),
+            gaps: run.span.gaps_in(times),
+            recordings_left: later.len() as u32,
+            next: later.first().map(|run| cursor(run, 0)),
+            ..ManyEventsPage::default()
+        },
+    );
+    if claim.id.is_empty() {
+        let failure = Some(ApiError::new(ErrorCode::UnknownRecording, Newcomer::PROBLEM));
+        return Ok(Json(ManyEventsPage { failure, ..last_page }));
+    }
 
     let subject = Subject::Recording(parse("recording ID", &claim.id)?);
     audit.name(&*service, subject).await?;
-    let instruction = if place_of(claim) == place { instruction } else { 0 };
+    let instruction = if run.place == place { instruction } else { 0 };
     let search = EventSearch { start: Some(instruction.into()), ..request.into() };
     let search = async {
         service.authorize(&token, subject).await?;
         views::search_one_recording(&*service, Caller(token.clone()), &claim.id, search).await
     };
-    let (EventPage { events, earlier_parts, next }, failure) = match search.await {
+    let (EventPage { events, earlier_parts, next, .. }, failure) = match search.await {
         Ok(Json(page)) => (page, None),
         Err(error) if is_of_one_recording(&error) => (EventPage::default(), Some(error)),
         Err(error) => return Err(error),
     };
-    let name = RecordingName::from(claim);
-    let named = |events: Vec<Excerpt>| events.into_iter().map(|it| it.of(&name)).collect();
-    let next = match next {
-        Some(instruction) => Some(format!("{}.{}", place_of(claim), instruction.0)),
-        None => later.first().map(|claim| format!("{}.0", place_of(claim))),
-    };
+    let named = |events: Vec<Excerpt>| events.into_iter().map(|it| it.of(claim)).collect();
     Ok(Json(ManyEventsPage {
         events: named(events),
         earlier_parts: named(earlier_parts),
-        recording: Some(name),
         failure,
-        recordings_left: later.len() as u32,
-        next,
+        next: next.map(|instruction| cursor(run, instruction.0)).or(last_page.next),
+        ..last_page
     }))
 }
 
-/// These ascend through a list of [`names::readable`], and stay as they are when a run grows.
-fn place_of(claim: &SavedRecording) -> String {
-    let (time, claim) = claim.place_among_runs();
-    format!("{time:020}-{claim}")
+fn runs_among(list: RecordingList, filter: &RecordingFilter) -> Result<Vec<Listed>, ApiError> {
+    filter.check_unit(&list.recordings).map_err(malformed)?;
+    let place = |started: u64, claim: &str| format!("{started:020}-{claim}");
+    let mut runs = Vec::new();
+    for (claim, span) in filter.runs_among(list.recordings) {
+        runs.push(Listed {
+            place: place(claim.started(), &claim.claim),
+            name: (&claim).into(),
+            span,
+        });
+    }
+    for newcomer in list.newcomers.iter().filter(|it| filter.fits_newcomer(it)) {
+        let (name, span) = (newcomer.into(), KnownSpan::of_newcomer(newcomer.times()));
+        runs.push(Listed { place: place(newcomer.started.0, &newcomer.claim), name, span });
+    }
+    runs.sort_by(|one, other| one.place.cmp(&other.place));
+    Ok(runs)
 }
 
-fn parse_cursor(cursor: &str) -> Result<(&str, u64), ApiError> {
-    let parts = cursor.rsplit_once('.').and_then(|(place, rest)| Some((place, rest.parse().ok()?)));
-    parts.ok_or_else(|| malformed("`start` must be the `next` of an earlier page"))
+fn parse_cursor(cursor: &str) -> Result<Cursor<'_>, ApiError> {
+    let parse = || {
+        let (asked_at, rest) = cursor.split_once('.')?;
+        let (place, instruction) = rest.rsplit_once('.')?;
+        Some(Cursor {
+            asked_at: asked_at.parse().ok()?,
+            place,
+            instruction: instruction.parse().ok()?,
+        })
+    };
+    parse().ok_or_else(|| malformed("`start` must be the `next` of an earlier page"))
 }
 
 /// Asking again would not help, and the other recordings can still be searched.

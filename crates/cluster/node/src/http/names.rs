@@ -1,6 +1,6 @@
 //! Recordings' names in requests.
 
-use contrail_api::{ApiError, Readable, RecordingFilter, SavedRecording, Token};
+use contrail_api::{ApiError, Big, Newcomer, Readable, RecordingList, Token};
 use contrail_recording::RecordingId;
 
 use super::recordings::parse;
@@ -30,16 +30,36 @@ pub(super) async fn resolve(
     parse("recording ID", &named.claim.id)
 }
 
-/// One claim for each recording that the token may read and that fits, the earliest run first.
+/// The runs that the token may read, for a question about many.
 pub(super) async fn readable(
     service: &dyn Service,
     token: &Token,
-    filter: &RecordingFilter,
-) -> Result<Vec<SavedRecording>, ApiError> {
+) -> Result<RecordingList, ApiError> {
     let turn = service.quotas().lists.empty_permit(&token.user);
     turn.resize(1).await?;
-    let claims = service.recordings(token, None).await?;
+    let list = all_runs(service, token, None).await?;
     // An etcd that has gone back may lack a recording, or have a reader who has been removed.
     service.check_etcd(EtcdCheck::Fresh).await?;
-    Ok(filter.runs_among(claims))
+    Ok(list)
+}
+
+/// The caller has a turn among the lists. With `digits`, claims come at the lengths whose IDs begin so.
+pub(super) async fn all_runs(
+    service: &dyn Service,
+    token: &Token,
+    digits: Option<&str>,
+) -> Result<RecordingList, ApiError> {
+    // In this order, a run whose first save comes in between is in both lists, and not in neither.
+    let newcomers = service.newcomers(token).await?;
+    let recordings = service.recordings(token, digits).await?;
+    let nanoseconds = |milliseconds: u64| Big(milliseconds.saturating_mul(1_000_000));
+    let newcomers = newcomers.into_iter().map(|newcomer| Newcomer {
+        claim: newcomer.upload.to_string(),
+        name: newcomer.label.name,
+        labels: newcomer.label.tags,
+        started: nanoseconds(newcomer.started_unix_milliseconds),
+        replaced: newcomer.ended_unix_milliseconds.map(nanoseconds),
+    });
+    let is_unsaved = |it: &Newcomer| recordings.iter().all(|saved| saved.claim != it.claim);
+    Ok(RecordingList { newcomers: newcomers.filter(is_unsaved).collect(), recordings })
 }

@@ -196,9 +196,10 @@ async fn list_recordings(
     // The turn covers the list until its response has room among the bodies.
     let turn = service.quotas().lists.empty_permit(&token.user);
     turn.resize(1).await?;
-    let mut recordings = service.recordings(&token, digits).await?;
-    recordings.retain(|claim| filter.fits(claim));
-    let response = Json(RecordingList { recordings }).into_response();
+    let mut list = super::names::all_runs(&*service, &token, digits).await?;
+    list.recordings.retain(|claim| filter.fits(claim));
+    list.newcomers.retain(|newcomer| filter.fits_newcomer(newcomer));
+    let response = Json(list).into_response();
     allowance.reserve(response.body().size_hint().lower()).await?;
     Ok(response)
 }
@@ -323,7 +324,7 @@ async fn set_readers(
         Ok(())
     };
     let entry = node.storage.catalog.set_readers(id, target, &user, readers.clone(), check).await;
-    Ok(Json(RecordingList { recordings: vec![node.access.show(entry.map_err(refusal)?)] }))
+    Ok(Json(vec![node.access.show(entry.map_err(refusal)?)].into()))
 }
 
 /// Reads the manifest from the store itself, never from a cache.
@@ -483,6 +484,7 @@ pub(crate) fn saved(
         owner: label.owner,
         readers,
         uploaded_unix_seconds: label.uploaded_unix_seconds,
+        started_unix_milliseconds: label.started_unix_milliseconds,
         chunks,
         stored_bytes,
         facts,

@@ -1,8 +1,10 @@
 //! Times in requests, which may be written as people write them.
 
-use contrail_api::{ApiError, ErrorCode, Moment, Spec, Token, times_between};
+use contrail_api::{
+    ApiError, ErrorCode, KnownSpan, Moment, SavedRecording, Spec, Token, times_between,
+};
 use contrail_query::{Query, Range};
-use contrail_recording::{Recording, RecordingId};
+use contrail_recording::{Ending, Recording, RecordingId};
 use serde_json::Value;
 
 use super::extract::malformed;
@@ -20,9 +22,24 @@ pub(super) async fn times_in(
     from: Option<Moment>,
     to: Option<Moment>,
 ) -> Result<Range, ApiError> {
-    let needs_run = from.into_iter().chain(to).any(|bound| bound.dated().is_none());
-    let run = if needs_run { times_of_run(recording).await? } else { Range::ALL };
+    let run = if from.or(to).is_some() { times_of_run(recording).await? } else { Range::ALL };
     times_between(from, to, run).map_err(malformed)
+}
+
+/// Fails if the recording does not show what the machine held at `time`.
+pub(super) async fn check_instant(
+    service: &dyn Service,
+    token: &Token,
+    recording: &Recording,
+    time: u64,
+) -> Result<(), ApiError> {
+    let claims = match recording.facts().end {
+        Ending::CutShort => super::names::readable(service, token).await?.recordings,
+        _ => Vec::new(),
+    };
+    let lifetime = SavedRecording::lifetime_of(&recording.id().to_string(), &claims);
+    let span = KnownSpan::of_recording(recording, lifetime).await.map_err(unreadable)?;
+    span.check_instant(time).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
 }
 
 /// Reads a query in whose terms each end of a `time` may be a [`Moment`].

@@ -140,7 +140,9 @@ impl ClusterSite {
 
     /// The flow has been accepted, so no step of it is refused.
     async fn start_step(&self, recording: RecordingId, query: &Query) -> Result<Run, Stop> {
-        if let Some(run) = self.first_step.lock().unwrap().take() {
+        let admitted = self.first_step.lock().unwrap().take();
+        // The flow may go through a longer length of the run than the one that was asked about.
+        if let Some(run) = admitted.filter(|_| recording == self.record.recording()) {
             return Ok(run);
         }
         self.queries.find_workers(recording, query.policy).await.map_err(|_| Stop::Postponed)?;

@@ -7,16 +7,24 @@ use std::{
 
 use contrail_query::{Range, RunSet, Selector, Term};
 
-use super::{CONTROL_CHANNEL, Connection, announcements::announced_in};
+use super::{CONTROL_CHANNEL, Connection, announcements::announced_in, on_channel};
 use crate::{Error, Recording, Side};
 
 /// So few connections are each looked for by their port, which is far rarer than their verb.
 const SEARCHES_BY_PORT_MAX: usize = 2;
 /// Each is tested against every event that is found, so more spans are joined into this many.
 const SPANS_MAX: usize = 64;
-/// A service's own addresses are sought among so many inputs at each end of its recording.
-const SAMPLED_INPUTS: u64 = 4096;
-const OWN_ADDRESSES_MAX: usize = 64;
+/// A service's own addresses are always sought among so many of its last inputs.
+const LAST_INPUTS: u64 = 4096;
+const OWN_ADDRESSES_MAX: usize = 1024;
+
+/// A service's own ends of its connections.
+#[derive(Debug, Default)]
+pub struct OwnAddresses {
+    hosts: HashSet<IpAddr>,
+    /// Where it has accepted clients.
+    listeners: HashSet<SocketAddr>,
+}
 
 /// A connection as one of its two services would have recorded it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +49,17 @@ impl Addresses {
     }
 }
 
+impl OwnAddresses {
+    /// A service of which no address is known, or too many, may have any.
+    pub fn may_include(&self, host: IpAddr) -> bool {
+        !(1..OWN_ADDRESSES_MAX).contains(&self.hosts.len()) || self.hosts.contains(&host)
+    }
+
+    pub fn listeners(&self) -> &HashSet<SocketAddr> {
+        &self.listeners
+    }
+}
+
 impl Connection {
     pub fn addresses(&self) -> Addresses {
         Addresses { peer: self.peer, local: self.local, dialled: self.dialled }
@@ -48,24 +67,25 @@ impl Connection {
 }
 
 impl Recording {
-    /// Its own ends of its first connections and its last. Empty if there are none, or too many to list.
-    pub fn some_own_addresses(&self) -> Result<HashSet<IpAddr>, Error> {
-        let channels = Range::only(CONTROL_CHANNEL.0.into());
-        let term = |first: u64| {
-            let events = Range { first, last: first.saturating_add(SAMPLED_INPUTS) };
-            Term { events, channels, ..Term::EVERYTHING }
+    /// As its first `notices_max` notices show them, and its last few.
+    pub fn own_addresses(&self, notices_max: usize) -> Result<OwnAddresses, Error> {
+        let notices_from = |first| {
+            on_channel(self, Side::Inputs, CONTROL_CHANNEL, Range { first, last: u64::MAX })
         };
-        let firsts = [self.start().inputs, self.facts().inputs.saturating_sub(SAMPLED_INPUTS)];
-        let notices = Selector { terms: firsts.map(term).into() };
-        let (mut addresses, mut bytes) = (HashSet::new(), self.event_bytes(Side::Inputs));
-        for event in self.events(Side::Inputs, &notices) {
+        let last = notices_from(self.facts().inputs.saturating_sub(LAST_INPUTS));
+        let (mut own, mut bytes) = (OwnAddresses::default(), self.event_bytes(Side::Inputs));
+        for event in notices_from(0).take(notices_max).chain(last) {
             let announced = announced_in(Side::Inputs, event?, &mut bytes)?;
-            addresses.extend(announced.iter().filter_map(|one| Some(one.connection()?.local.ip())));
-            if addresses.len() > OWN_ADDRESSES_MAX {
-                return Ok(HashSet::new());
+            for Connection { local, dialled, .. } in
+                announced.iter().filter_map(|it| it.connection())
+            {
+                own.hosts.extend((own.hosts.len() < OWN_ADDRESSES_MAX).then_some(local.ip()));
+                if !dialled && own.listeners.len() < OWN_ADDRESSES_MAX {
+                    own.listeners.insert(local);
+                }
             }
         }
-        Ok(addresses)
+        Ok(own)
     }
 
     /// Up to `limit` of the connections that have any of these addresses, and were opened within one

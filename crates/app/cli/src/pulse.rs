@@ -1,0 +1,111 @@
+//! A recorder's sign of life in its folder.
+//!
+//! A reader sees a growing folder only up to its last length. The pulse tells it what a cluster hears
+//! from heartbeats: that the run has had no further event, or by when its service had stopped.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::mpsc::{self, RecvTimeoutError},
+    time::Duration,
+};
+
+use contrail_api::{Lifetime, unix_nanoseconds};
+use contrail_machine::InstructionCount;
+use contrail_recording::{Ending, LatestEvent, Recording, may_have_writer};
+
+use crate::recording_folder::has_save;
+
+pub(crate) const PULSE_NAME: &str = ".contrail-pulse";
+const PERIOD: Duration = Duration::from_millis(200);
+/// How long after its last beat a recorder may still have run.
+const LAST_BEAT_NANOSECONDS: u64 = 1_000_000_000;
+
+/// Beats until it is dropped. Its file stays if the folder then has a run that was cut short.
+pub(crate) struct Pulse {
+    folder: PathBuf,
+    is_whole: bool,
+    _stop: mpsc::Sender<()>,
+}
+
+struct Beat {
+    /// Of the file. A copy of the folder stops beating though its run goes on.
+    inode: u64,
+    began: u64,
+    time: u64,
+    latest_event: u64,
+}
+
+impl Pulse {
+    /// If the file cannot be written, readers only know less.
+    pub(crate) fn start(folder: &Path, latest_event: LatestEvent) -> Pulse {
+        let (path, (stop, stopped)) = (folder.join(PULSE_NAME), mpsc::channel());
+        if let Ok(file) = File::create_new(&path) {
+            std::thread::spawn(move || {
+                if keep_beating(&file, &latest_event, &stopped).is_err() {
+                    _ = fs::remove_file(path);
+                }
+            });
+        }
+        Pulse { folder: folder.into(), is_whole: false, _stop: stop }
+    }
+
+    pub(crate) fn end_with(&mut self, recording: &Recording) {
+        self.is_whole = recording.facts().end != Ending::CutShort;
+    }
+}
+
+impl Drop for Pulse {
+    fn drop(&mut self) {
+        if self.is_whole || !has_save(&self.folder) {
+            _ = fs::remove_file(self.folder.join(PULSE_NAME));
+        }
+    }
+}
+
+/// What the folder's pulse, if it has one, says of its run beyond the first `length` instructions.
+pub(crate) fn lifetime(folder: &Path, length: InstructionCount) -> Lifetime {
+    let path = folder.join(PULSE_NAME);
+    let Ok(metadata) = path.metadata() else { return Lifetime::default() };
+    // In this order, the beat of a recorder that has gone is its last.
+    let has_gone = !may_have_writer(folder);
+    let Some(beat) = metadata.is_file().then(|| Beat::read(&path)).flatten() else {
+        return Lifetime::default();
+    };
+    let is_over = has_gone && beat.inode == metadata.ino();
+    Lifetime {
+        began: Some(beat.began),
+        idle_until: (beat.latest_event < length.0).then_some(beat.time),
+        over_by: is_over.then_some(beat.time.saturating_add(LAST_BEAT_NANOSECONDS)),
+    }
+}
+
+fn keep_beating(file: &File, events: &LatestEvent, stopped: &mpsc::Receiver<()>) -> io::Result<()> {
+    let (inode, began) = (file.metadata()?.ino(), unix_nanoseconds());
+    loop {
+        // The time comes first, so that every earlier event is counted.
+        let (time, latest_event) = (unix_nanoseconds(), events.instruction().0);
+        file.write_all_at(&Beat { inode, began, time, latest_event }.to_bytes(), 0)?;
+        if stopped.recv_timeout(PERIOD) != Err(RecvTimeoutError::Timeout) {
+            return Ok(());
+        }
+    }
+}
+
+impl Beat {
+    /// It is rewritten in place, which needs no room on the disk. The hash shows a torn read.
+    fn to_bytes(&self) -> Vec<u8> {
+        let fields = [self.inode, self.began, self.time, self.latest_event].map(u64::to_le_bytes);
+        [fields.as_flattened(), blake3::hash(fields.as_flattened()).as_bytes()].concat()
+    }
+
+    fn read(path: &Path) -> Option<Beat> {
+        let mut words = [[0; size_of::<u64>()]; 8];
+        File::open(path).ok()?.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+        let [inode, began, time, latest_event, ..] = words.map(u64::from_le_bytes);
+        Some(Beat { inode, began, time, latest_event })
+            .filter(|it| it.to_bytes() == words.as_flattened())
+    }
+}

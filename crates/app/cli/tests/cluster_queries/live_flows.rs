@@ -1,0 +1,176 @@
+//! Flows and searches through two live services, judged by who really got each value.
+//!
+//! Every answer must name exactly those clients, or say that it is incomplete. With no fault, it must end
+//! complete.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::process::Stdio;
+use std::time::Duration;
+
+use contrail_launcher::testing::await_stop;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::process::{Child, Command};
+
+use crate::harness::{PROGRAM, Site, eventually, within_limit};
+
+const SHOP: u16 = 7101;
+const BACKEND: u16 = 7102;
+
+struct Services {
+    /// Without one, the runs go into folders.
+    site: Option<Site>,
+    folder: tempfile::TempDir,
+    /// No other test has it, so the services can know each other's ports beforehand.
+    host: Ipv4Addr,
+}
+
+/// A value, and the clients that got it.
+struct Planted {
+    value: String,
+    clients: BTreeSet<String>,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn live_folders_name_who_got_a_value_or_say_that_they_are_incomplete() {
+    check(Services::new(None).await, "shop-again").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn live_runs_on_a_cluster_name_who_got_a_value_or_say_that_they_are_incomplete() {
+    check(Services::new(Some(Site::start(1).await)).await, "shop").await;
+}
+
+async fn check(services: Services, name_after_restart: &str) {
+    let mut random = StdRng::seed_from_u64(1);
+    let backend = services.start("backend", BACKEND, SHOP).await;
+    let mut shop = services.start("shop", SHOP, BACKEND).await;
+    for (slot, way) in ["V", "P", "callback"].into_iter().enumerate() {
+        let mut planted = services.plant("shop", slot, &mut random).await;
+        if way == "callback" {
+            services.ask(BACKEND, &format!("C{slot}")).await;
+        }
+        for _ in 0..random.random_range(1..4) {
+            services.fetch(&format!("{}G{slot}", way.replace("callback", "")), &mut planted).await;
+        }
+        services.await_complete("shop", &planted).await;
+    }
+
+    // A stopped recorder looks like one that is cut off, whose service may be passing the value on.
+    let resting = services.plant("shop", 3, &mut random).await;
+    services.await_complete("shop", &resting).await;
+    let process = Pid::from_raw(backend.id().unwrap() as i32).unwrap();
+    kill_process(process, Signal::STOP).unwrap();
+    await_stop(backend.id().unwrap()).unwrap();
+    assert_eq!(services.judge("shop", &resting).await, [false, false]);
+    kill_process(process, Signal::CONT).unwrap();
+
+    shop.kill().await.unwrap();
+    // A folder's recorder is taken to have run for a second after its last sign of life.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let _shop = services.start(name_after_restart, SHOP, BACKEND).await;
+    let mut planted = services.plant(name_after_restart, 4, &mut random).await;
+    services.fetch("VG4", &mut planted).await;
+    let is_complete = async || services.judge(name_after_restart, &planted).await[0];
+    eventually("the flow is complete after the restart", is_complete).await;
+}
+
+impl Services {
+    async fn new(site: Option<Site>) -> Services {
+        let (folder, own) = (tempfile::tempdir().unwrap(), env!("CARGO_MANIFEST_DIR"));
+        let mut compiler = Command::new(format!("{own}/../../../guests/kit/cc"));
+        compiler.args(["-o", "relay.elf", &format!("{own}/tests/cluster_queries/relay.c")]);
+        assert!(compiler.current_dir(&folder).status().await.unwrap().success());
+        Services { site, folder, host: Ipv4Addr::from(0x7fc0_0000 | std::process::id()) }
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.split(' ')).current_dir(&self.folder).kill_on_drop(true);
+        command
+            .env_remove("CONTRAIL_CLUSTER")
+            .env("XDG_STATE_HOME", self.folder.path().join("state"));
+        command.envs(self.site.iter().map(|site| ("CONTRAIL_CLUSTER", site.cluster.client_file())));
+        command
+    }
+
+    async fn start(&self, name: &str, port: u16, other: u16) -> Child {
+        let (host, place) = match self.site {
+            Some(_) => (self.host, "--spool state/spool --upload"),
+            None => (self.host, "--checkpoint-every 300ms --out"),
+        };
+        let mut recorder = self.command(&format!(
+            "record relay.elf --listen {host}:{port} --connect {host}:{other} {place} {name} -- {host} {other}"
+        ));
+        let recorder = recorder.stdout(Stdio::null()).spawn().unwrap();
+        eventually("it listens", async || TcpStream::connect((host, port)).await.is_ok()).await;
+        recorder
+    }
+
+    /// The reply, and the client's address.
+    async fn ask(&self, port: u16, request: &str) -> (String, String) {
+        let mut socket = TcpStream::connect((self.host, port)).await.unwrap();
+        socket.write_all(format!("{request}\n").as_bytes()).await.unwrap();
+        let (client, mut lines) = (socket.local_addr().unwrap(), BufReader::new(socket).lines());
+        (within_limit(request, lines.next_line()).await.unwrap().unwrap(), client.to_string())
+    }
+
+    /// Stores a value in the backend, and waits until the shop has saved that.
+    async fn plant(&self, shop: &str, slot: usize, random: &mut StdRng) -> Planted {
+        let value = format!("card{}", random.random::<u64>());
+        self.ask(SHOP, &format!("VS{slot}{value}")).await;
+        eventually("it is saved", async || self.input_with(shop, &value).await.is_u64()).await;
+        Planted { value, clients: BTreeSet::new() }
+    }
+
+    async fn fetch(&self, request: &str, planted: &mut Planted) {
+        let (reply, client) = self.ask(SHOP, request).await;
+        assert_eq!(reply, planted.value);
+        planted.clients.insert(client);
+    }
+
+    async fn await_complete(&self, shop: &str, planted: &Planted) {
+        let are_complete = async || self.judge(shop, planted).await == [true, true];
+        eventually("the flow and the search are complete", are_complete).await;
+    }
+
+    /// Whether the flow and the search are complete. One that says so must be right.
+    async fn judge(&self, shop: &str, Planted { value, clients }: &Planted) -> [bool; 2] {
+        let input = self.input_with(shop, value).await;
+        let flow = format!("sinks {shop} --input {input} --text {value} --policy data --across");
+        let search = format!("events * --outputs --matches ^{value}");
+        let ((flow, is_success), (search, _)) = tokio::join!(self.json(&flow), self.json(&search));
+        assert_eq!(flow["complete"] == true, is_success, "{flow}");
+        [(&flow, &flow["outputs"]["listed"]), (&search, &search["events"])].map(
+            |(answer, events)| {
+                let events = events.as_array().into_iter().flatten();
+                let of_shop = events.filter(|event| event["recording_name"] == shop);
+                let peers =
+                    of_shop.map(|event| event["channel_info"]["peer"].as_str().unwrap().into());
+                let is_complete = answer["complete"] == true;
+                assert!(
+                    !is_complete || BTreeSet::from_iter(peers) == *clients,
+                    "{clients:?}: {answer}"
+                );
+                is_complete
+            },
+        )
+    }
+
+    async fn input_with(&self, shop: &str, value: &str) -> Value {
+        let (found, _) = self.json(&format!("events {shop} --inputs --contains {value}")).await;
+        found["events"][0]["number"].clone()
+    }
+
+    /// It is null if the command printed none. Also says whether that succeeded.
+    async fn json(&self, arguments: &str) -> (Value, bool) {
+        let mut command = self.command(&format!("{arguments} --json"));
+        let output = within_limit(arguments, command.output()).await.unwrap();
+        eprintln!("{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+        (serde_json::from_slice(&output.stdout).unwrap_or_default(), output.status.success())
+    }
+}

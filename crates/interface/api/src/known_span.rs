@@ -1,0 +1,208 @@
+//! The span of time for which a recording has all of its run's events.
+//!
+//! To find nothing proves something only within that span. Flows, searches and questions about an
+//! instant all take it from here, for folders and for clusters.
+
+use std::{fmt, time::Duration};
+
+use contrail_query::Range;
+use contrail_recording::{Ending, Recording};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Big, SavedRecording, moment::calendar};
+
+/// How long a question waits for live runs to save. A recorder sends every 3 to 8 s, and a client gives
+/// a node 20 s.
+pub const SAVES_WAIT_MAX: Duration = Duration::from_secs(10);
+pub const SAVES_POLL_PERIOD: Duration = Duration::from_millis(500);
+/// A run that has been silent for longer is not waited for.
+const SAVING_PAUSE_NANOSECONDS_MAX: u64 = 30_000_000_000;
+
+/// The span lies between the two parts that the recording may lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KnownSpan {
+    /// From the recording's first event to its last.
+    pub events: Range,
+    /// When the run may have had events that have expired.
+    pub expired: Option<Range>,
+    /// When it may have had events that are not saved. That has no end unless the run is known to be over.
+    pub unsaved: Option<Range>,
+}
+
+/// What is known of a run beyond its recording, in nanoseconds since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lifetime {
+    pub began: Option<u64>,
+    /// Up to this time, its recorder has seen no event that the recording lacks.
+    pub idle_until: Option<u64>,
+    /// By this time, its service had stopped.
+    pub over_by: Option<u64>,
+}
+
+/// What a recording lacks of the time that was asked about.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Gaps {
+    /// The run's events before this time have expired.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_before: Option<Big>,
+    /// Its events after this time are not saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsaved_after: Option<Big>,
+}
+
+pub fn unix_nanoseconds() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}
+
+impl KnownSpan {
+    pub async fn of_recording(
+        recording: &Recording,
+        lifetime: Lifetime,
+    ) -> Result<KnownSpan, contrail_recording::Error> {
+        let events = recording.time_span().await?;
+        let events = events.map(|(first, last)| Range { first: first.0, last: last.0 });
+        let lacks = [!recording.start().is_zero(), recording.facts().end == Ending::CutShort];
+        Ok(KnownSpan::new(events, lacks, lifetime))
+    }
+
+    /// `claim` is at its freshest length. `all` has every claim that the user may read, whatever was chosen.
+    pub fn of_claim(claim: &SavedRecording, all: &[SavedRecording]) -> KnownSpan {
+        let events = claim.first_time.zip(claim.last_time);
+        let events = events.map(|(Big(first), Big(last))| Range { first, last });
+        let lacks = [claim.facts.kept_from.is_some(), claim.is_unfinished()];
+        KnownSpan::new(events, lacks, claim.lifetime(all))
+    }
+
+    /// For a run of these `times` that has saved nothing.
+    pub fn of_newcomer(times: Range) -> KnownSpan {
+        KnownSpan { events: Range::only(0), expired: None, unsaved: Some(times) }
+    }
+
+    pub fn gaps_in(&self, times: Range) -> Gaps {
+        // The span includes the times of its own first event and last.
+        let expired = self.expired.filter(|it| it.overlaps(times) && times.first < it.last);
+        let unsaved = self.unsaved.filter(|it| it.overlaps(times) && times.last > it.first);
+        Gaps {
+            expired_before: expired.map(|it| Big(it.last)),
+            unsaved_after: unsaved.map(|it| Big(it.first)),
+        }
+    }
+
+    /// Fails unless the recording shows what the machine held at `time`.
+    pub fn check_instant(&self, time: u64) -> Result<(), String> {
+        let expired_before = self.expired.map(|it| Big(it.last)).filter(|it| time < it.0);
+        let unsaved_after = self.unsaved.map(|it| Big(it.first)).filter(|it| time > it.0);
+        match (Gaps { expired_before, unsaved_after }) {
+            gaps if gaps.is_empty() => Ok(()),
+            gaps => Err(format!("nothing is known of that time, since the run {gaps}")),
+        }
+    }
+
+    /// Whether the run seems to be saving, and has yet to save `time`.
+    pub fn is_about_to_save(&self, time: u64) -> bool {
+        self.unsaved.is_some_and(|Range { first: saved_until, last }| {
+            saved_until < time
+                && last == u64::MAX
+                && unix_nanoseconds().abs_diff(saved_until) < SAVING_PAUSE_NANOSECONDS_MAX
+        })
+    }
+
+    fn new(
+        events: Option<Range>,
+        [lacks_start, lacks_end]: [bool; 2],
+        Lifetime { began, idle_until, over_by }: Lifetime,
+    ) -> KnownSpan {
+        let saved_until = events.map(|it| it.last).max(idle_until).or(began).unwrap_or_default();
+        let kept_from = events.map_or(saved_until, |it| it.first);
+        // An upload that began later is a copy, which does not tell when its run began.
+        let began = began.filter(|&time| time <= kept_from).unwrap_or_default();
+        let over_by = over_by.filter(|&time| time > saved_until).unwrap_or(u64::MAX);
+        KnownSpan {
+            events: events.unwrap_or(Range::only(0)),
+            expired: lacks_start.then_some(Range { first: began, last: kept_from }),
+            unsaved: lacks_end.then_some(Range { first: saved_until, last: over_by }),
+        }
+    }
+}
+
+impl SavedRecording {
+    /// Nothing is known beyond a length that is no run's newest.
+    pub fn lifetime_of(id: &str, all: &[SavedRecording]) -> Lifetime {
+        let newest = all.iter().cloned().map(SavedRecording::freshest).find(|it| it.id == id);
+        newest.map(|claim| claim.lifetime(all)).unwrap_or_default()
+    }
+
+    /// A service that was started again under its name has ended its earlier run.
+    fn lifetime(&self, all: &[SavedRecording]) -> Lifetime {
+        let heard_at = [self.saved_until, self.last_time].iter().flatten().map(|it| it.0).max();
+        let start = |other: &SavedRecording| match (other.facts.kept_from, other.first_time) {
+            (None, Some(Big(first))) => first,
+            _ => other.started(),
+        };
+        let namesakes = all.iter().filter(|it| self.is_unfinished() && it.is_namesake_of(self));
+        Lifetime {
+            began: Some(self.started()),
+            idle_until: self.saved_until.map(|time| time.0),
+            over_by: namesakes.map(start).filter(|&start| Some(start) > heard_at).min(),
+        }
+    }
+}
+
+impl Gaps {
+    pub fn is_empty(&self) -> bool {
+        *self == Gaps::default()
+    }
+}
+
+/// Goes after the run's name, as in "shop is saved only up to ...".
+impl fmt::Display for Gaps {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let told = |(words, time): (&str, Option<Big>)| {
+            Some(format!("{words} {}", calendar(time?.0, "%FT%T%.3f")))
+        };
+        let parts = [
+            ("has expired before", self.expired_before),
+            ("is saved only up to", self.unsaved_after),
+        ];
+        formatter.write_str(&Vec::from_iter(parts.into_iter().filter_map(told)).join(", and "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RecordingFilter;
+
+    const HOUR: u64 = 3_600_000_000_000;
+
+    /// An unfinished run with events in these hours.
+    fn run(name: &str, first: u64, last: u64) -> SavedRecording {
+        let claim = serde_json::json!({
+            "id": name, "claim": name, "name": name, "owner": "ann", "readers": [],
+            "uploaded_unix_seconds": 0, "chunks": 0, "stored_bytes": "0",
+            "first_time": Big(first * HOUR), "last_time": Big(last * HOUR),
+            "saved_until": Big(last * HOUR),
+            "facts": {
+                "instructions": "0", "inputs": "0", "input_bytes": "0", "outputs": "0",
+                "output_bytes": "0", "output_sha256": "", "end": "cut_short",
+            },
+        });
+        serde_json::from_value(claim).unwrap()
+    }
+
+    #[test]
+    fn a_silent_run_stays_in_doubt_until_a_later_one_has_its_name() {
+        let (names, from) = (Some("shop~*".into()), Some(Big(50 * HOUR)));
+        let filter = RecordingFilter { names, from, ..RecordingFilter::default() };
+        let gaps = |claims| {
+            let runs = filter.runs_among(claims).into_iter();
+            Vec::from_iter(runs.map(|(_, span)| span.gaps_in(filter.times()).to_string()))
+        };
+        let (silent, told) = (run("shop~1", 1, 2), ["is saved only up to 1970-01-01T02:00:00.000"]);
+        assert_eq!(gaps(vec![silent.clone()]), told);
+        assert_eq!(gaps(vec![SavedRecording { saved_until: None, ..silent.clone() }]), told);
+        assert_eq!(gaps(vec![silent.clone(), run("shop", 51, 60)]), told);
+        assert_eq!(gaps(vec![silent, run("shop", 49, 60)]), [""; 0]);
+    }
+}

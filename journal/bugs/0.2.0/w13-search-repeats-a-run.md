@@ -1,0 +1,11 @@
+# W13. A search of many runs repeated one whose start expired
+
+**Found by** the tester of the clients.
+
+**How it showed.** 59 of 345 events came twice.
+
+**Cause.** The cursor held the run's first kept time, which moves.
+
+**Fix.** `GET /v1/events` goes through the runs in the order in which their recorders or uploads began.
+
+**Test.** None of its own.

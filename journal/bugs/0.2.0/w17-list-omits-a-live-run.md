@@ -1,0 +1,11 @@
+# W17. `recordings --at` omitted a live run
+
+**Found by** the tester of the clients.
+
+**How it showed.** A time that only a fresh length covered listed nothing.
+
+**Cause.** `Moment::select` looked at the lasting length.
+
+**Fix.** It takes the freshest.
+
+**Test.** None of its own.
