@@ -344,12 +344,24 @@ async fn an_ending_or_a_cancellation_that_is_sent_twice_is_known_to_be_saved() {
 async fn a_flood_of_queries_expires_only_those_of_its_own_user() {
     let bench = Bench::start().await;
     let mut ids = Vec::new();
-    for (key, user) in ["ann", "bob", "bob", "bob", "bob"].iter().enumerate() {
+    for (key, user) in ["ann", "bob", "bob", "bob", "bob", "bob"].iter().enumerate() {
         let ownership = bench.create_as(user, &key.to_string()).await.unwrap();
         assert!(bench.finish(&ownership).await);
         ids.push(ownership.id);
     }
     assert_eq!(bench.query_store.expired(0, 3).await.unwrap(), ids[1..3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_query_expires_before_as_many_more_have_ended_as_are_kept() {
+    let bench = Bench::start().await;
+    let mut ids = Vec::new();
+    for (key, user) in ["ann", "bob", "cy", "dee", "dee", "dee"].iter().enumerate() {
+        let ownership = bench.create_as(user, &key.to_string()).await.unwrap();
+        assert!(bench.finish(&ownership).await);
+        ids.push(ownership.id);
+    }
+    assert_eq!(bench.query_store.expired(0, 3).await.unwrap(), ids[..1]);
 }
 
 /// All users tie. Each reaper reads its list at another stage of the first one's work.

@@ -1,5 +1,6 @@
 //! Finding and forgetting what nobody needs any more: old queries, and the notes of parts to delete.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use contrail_api::ApiError;
@@ -22,6 +23,7 @@ const STRAYS_PER_WRITE: usize = 128;
 impl QueryStore {
     /// The queries that ended before the revision `horizon`, and as many more as leave `kept`.
     /// Those are the oldest of whoever has the most, so one user's flood expires nobody else's.
+    /// But none of the newest `kept` goes, so up to twice as many may be left.
     pub(in crate::queries) async fn expired(
         &self,
         horizon: i64,
@@ -40,21 +42,21 @@ impl QueryStore {
         let oldest = (GetOptions::new().with_prefix().with_limit(ENDED_READ_MAX))
             .with_sort(SortTarget::Mod, SortOrder::Ascend);
         let response = self.etcd.range(prefix, oldest).await.map_err(unavailable)?;
+        let (entries, surplus) = (response.kvs(), (response.count() as u64).saturating_sub(kept));
+        let old = entries.partition_point(|entry| entry.mod_revision() < horizon);
+        let (mut expired, mut by_user) =
+            (Vec::from_iter(0..old), BTreeMap::<_, VecDeque<_>>::new());
+        for (place, entry) in entries.iter().enumerate().skip(old) {
+            by_user.entry(entry.value()).or_default().push_back(place);
+        }
         // Two reapers must break a tie between users alike, or together they would expire too many.
-        let (mut expired, mut by_user) = (Vec::new(), BTreeMap::<_, VecDeque<_>>::new());
-        for entry in response.kvs() {
-            match entry.mod_revision() < horizon {
-                true => expired.push(entry),
-                false => by_user.entry(entry.value()).or_default().push_back(entry),
-            }
+        let excess =
+            |places: &&mut VecDeque<usize>| (places.len(), Reverse(places.front().copied()));
+        for _ in old as u64..surplus {
+            let oldest = by_user.values_mut().max_by_key(excess).and_then(VecDeque::pop_front);
+            expired.extend(oldest.filter(|&place| (place as u64) < surplus));
         }
-        while (response.count() as u64 - expired.len() as u64) > kept
-            && let Some(most) = by_user.values_mut().max_by_key(|queries| queries.len())
-            && let Some(oldest) = most.pop_front()
-        {
-            expired.push(oldest);
-        }
-        expired.into_iter().map(id_in).collect()
+        expired.into_iter().map(|place| id_in(&entries[place])).collect()
     }
 
     /// Queries that have ended with no stored answer, and may still have parts in the store.
