@@ -28,6 +28,7 @@ pub enum Choice {
     SummariesForElusiveFlow,
     SummariesShared,
     SummariesForFailedScouts,
+    SummariesForFailedBlocks,
     SummariesWonRace,
     BlocksForLackOfDisk,
     BlocksForSlowHops,
@@ -199,7 +200,8 @@ impl Choice {
 
     /// Whether nothing could make the job change its method again.
     pub(crate) fn is_final(self, job: &Job) -> bool {
-        !(self.uses_scouts() || (self.uses_summaries() && job.can_use_blocks()))
+        self == Choice::SummariesForFailedBlocks
+            || !(self.uses_scouts() || (self.uses_summaries() && job.can_use_blocks()))
     }
 
     /// As a query's status spells it.
@@ -226,6 +228,7 @@ impl Choice {
             Choice::SummariesForElusiveFlow => ("summaries", "scouts cannot guess the flow ahead"),
             Choice::SummariesShared => ("summaries", "the flow is long, and others wait for them"),
             Choice::SummariesForFailedScouts => ("summaries", "the scouts have failed"),
+            Choice::SummariesForFailedBlocks => ("summaries", "its blocks did not fit"),
             Choice::SummariesWonRace => ("summaries", "they were quicker than the scouts"),
             Choice::BlocksForLackOfDisk => ("blocks", "the summaries would not fit the disks"),
             Choice::BlocksForSlowHops => ("blocks", "a pass over the summaries is slower"),

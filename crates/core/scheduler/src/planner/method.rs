@@ -57,6 +57,19 @@ impl Planner {
         } else {
             job.dataflow.set_table(choice.uses_summaries(), &mut self.workers);
         }
+        self.announce_method(id, choice);
+    }
+
+    /// The pass begins again, over summaries that are replayed just ahead of it.
+    pub(super) fn give_up_blocks(&mut self, id: JobId) {
+        let job = self.jobs.get_mut(&id).expect("it is listed");
+        job.choice = Some(Choice::SummariesForFailedBlocks);
+        job.dataflow.set_table(true, &mut self.workers);
+        self.announce_method(id, Choice::SummariesForFailedBlocks);
+    }
+
+    fn announce_method(&mut self, id: JobId, choice: Choice) {
+        let job = self.jobs.get_mut(&id).expect("it is listed");
         (job.must_plan, job.must_report, job.progress) = (true, true, None);
         self.workers.events.push((id, Event::MethodChosen { choice }));
         self.workers.notify_all();

@@ -537,8 +537,13 @@ impl Planner {
             if *error == TaskError::OutOfMemory { Resource::Memory } else { Resource::Disk };
         let job = self.jobs.get_mut(&id).expect("it is listed");
         job.must_plan = true;
+        // Summaries need less memory, and take any number of seeds.
+        if job.dataflow.uses_blocks() && !job.has_filled_disks {
+            return self.give_up_blocks(id);
+        }
         job.has_filled_disks |= matches!(lacking, Resource::Disk);
-        if !job.dataflow.uses_blocks() && job.has_filled_disks && job.job.can_use_blocks() {
+        let may_change = job.choice.is_none_or(|choice| !choice.is_final(&job.job));
+        if may_change && job.has_filled_disks && job.job.can_use_blocks() {
             // It turns to blocks when it is next planned.
         } else if let Err(failure) = job.hold(lacking, reason, &self.workers) {
             self.fail_job(id, failure);

@@ -1,10 +1,10 @@
 //! Narrow queries that stream blocks, on runs whose summaries would fit anywhere.
 
 use contrail_engine::{Choice, Config, Engine, QueryId, Source};
-use contrail_machine::InstructionCount;
+use contrail_machine::{Channel, InstructionCount, Time};
 use contrail_query::{Grain, Observed, Policy, Query, Range};
-use contrail_recording::Recording;
-use contrail_testkit::{Guest, random_query};
+use contrail_recording::{Message, Options, Recording, record_in_memory};
+use contrail_testkit::{Guest, echo_elf, random_query};
 use proptest::prelude::*;
 use tokio::runtime::Runtime;
 
@@ -78,4 +78,27 @@ fn a_query_turns_to_blocks_once_its_first_summaries_show_that_all_would_be_too_m
             assert_eq!(choice.map(Choice::method), Some(method));
         }
     });
+}
+
+/// A long run's sources are counted in a sample of its index, which misses the one client.
+#[test]
+fn blocks_that_meet_too_many_sources_give_way_to_summaries() {
+    const BEFORE: usize = 9 << 18;
+    const SOURCES: usize = 6000;
+    let on = |channel, count| {
+        std::iter::repeat_n(
+            Message { time: Time(0), channel: Channel(channel), bytes: vec![0] },
+            count,
+        )
+    };
+    let others = |count: usize| on(1, count / 2).zip(on(1000, count / 2)).flat_map(<[_; 2]>::from);
+    let messages = others(BEFORE).chain(on(777, SOURCES)).chain(others(11 << 18));
+    let recording = record_in_memory(&echo_elf(1), messages, &Options::default()).unwrap();
+    let query = Query::from_json(br#"{"sources": [{"channels": [777, 777]}]}"#).unwrap();
+    let config = Config { summary_bytes_per_query: 0, ..config(2, None) };
+    let (text, choice) = Runtime::new().unwrap().block_on(ask(config, &recording, &query));
+    assert!(
+        text == String::from_iter((BEFORE..BEFORE + SOURCES).map(|at| format!("{at}\t{at}\n")))
+    );
+    assert_eq!(choice, Some(Choice::SummariesForFailedBlocks));
 }
