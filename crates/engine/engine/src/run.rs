@@ -150,6 +150,12 @@ impl Run {
                     self.check_graph().await?;
                     self.complete();
                 }
+                // Another link may have published first, and swept this one's objects away.
+                Err(Failure::Graph(_))
+                    if self.graph.is_some() && self.check_graph().await.is_ok() =>
+                {
+                    self.complete();
+                }
                 Err(failure) => self.fall_back(failure).await?,
             }
         }

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod growing;
+mod links;
 mod questions;
 mod room;
 mod scouts;
