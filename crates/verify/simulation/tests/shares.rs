@@ -505,6 +505,14 @@ fn later_narrow_queries_slow_an_accepted_query_at_most_two_and_a_half_times() {
     assert!(beside <= alone.mul_f64(2.5), "{alone:?} became {beside:?}");
 }
 
+#[test]
+fn later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth() {
+    let [alone, beside] = [0, 4].map(|clients| replay_beside(clients, seconds(60), 1).1);
+    open_bug("O3", "became", || {
+        assert!(beside <= alone.mul_f64(1.2), "{alone:?} became {beside:?}");
+    });
+}
+
 /// The few that are admitted before any overload shows weigh little beside it.
 #[test]
 fn later_narrow_queries_slow_a_query_of_a_minute_by_at_most_a_fifth() {

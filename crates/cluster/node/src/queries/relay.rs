@@ -167,6 +167,18 @@ mod tests {
         assert_eq!(silence_until_given_up(&mut Doubts::new(1, false)).await, 3 * HEARTBEAT);
     }
 
+    /// After a rolling upgrade, the fifth coordinator falls silent. A reader searches for four seconds.
+    #[test]
+    fn orderly_handovers_do_not_make_a_reader_wait_longer_than_it_searches() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+        let silence =
+            runtime.block_on(async { silence_until_given_up(&mut Doubts::new(5, true)).await });
+        contrail_testkit::open_bug("U5", "it waits for", || {
+            assert!(silence < Duration::from_secs(4), "it waits for {silence:?}");
+        });
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_long_query_is_left_to_a_stalled_coordinator_for_the_life_of_a_lease() {
         let early_reader = Doubts::new(1, false);
