@@ -50,6 +50,10 @@ impl Mark {
         Compare::value(NEWEST_MARK_KEY, CompareOp::Equal, &*self.0)
     }
 
+    pub(crate) fn is_present(&self) -> Compare {
+        Compare::version(self.key(), CompareOp::Greater, 0)
+    }
+
     fn enter(&self) -> TxnOp {
         TxnOp::put(self.key(), "", None)
     }
@@ -68,8 +72,22 @@ impl Catalog {
     /// Runs `operations` in the transaction that writes the mark, and gives what they read.
     pub(crate) async fn leave_mark_with(
         &self,
-        mut operations: Vec<TxnOp>,
+        operations: Vec<TxnOp>,
     ) -> Result<Vec<Vec<KeyValue>>, Error> {
+        let (mark, reads) = self.enter_mark_with(operations).await?;
+        self.store_mark(&mark).await?;
+        if rand::random_ratio(1, MARKS_PER_PRUNING) {
+            let catalog = self.clone();
+            tokio::spawn(async move { catalog.compare_marks().await });
+        }
+        Ok(reads)
+    }
+
+    /// Like [`Catalog::leave_mark_with`], but only etcd gets the mark.
+    pub(crate) async fn enter_mark_with(
+        &self,
+        mut operations: Vec<TxnOp>,
+    ) -> Result<(Mark, Vec<Vec<KeyValue>>), Error> {
         let (mark, known) = (Mark::random(), self.trust.known_mark());
         operations.extend(mark.enter_as_newest());
         operations.extend(known.as_ref().map(|known| TxnOp::get(known.key(), None)));
@@ -79,12 +97,7 @@ impl Catalog {
             let has_known = reads.pop().is_some_and(|found| !found.is_empty());
             self.trust.replace_mark(&known, has_known.then(|| mark.clone()));
         }
-        self.store_mark(&mark).await?;
-        if rand::random_ratio(1, MARKS_PER_PRUNING) {
-            let catalog = self.clone();
-            tokio::spawn(async move { catalog.compare_marks().await });
-        }
-        Ok(reads)
+        Ok((mark, reads))
     }
 
     /// The last step of a change to a folder, which the store must have by now. etcd may have gone

@@ -2,6 +2,8 @@
 //!
 //! Each is an empty object whose name says it all. A rebuild copies the names to keys of their own in
 //! etcd, and nodes lay those over the table of tokens, whenever and from wherever that is restored.
+//!
+//! A revocation takes effect in etcd first, and is *pending* there until the store has it and a mark.
 
 use std::collections::HashSet;
 use std::fmt;
@@ -10,10 +12,10 @@ use std::time::Duration;
 use contrail_etcd::{Etcd, KeyValue, Txn, TxnOp};
 use futures::TryStreamExt;
 use object_store::{ObjectStoreExt, PutPayload};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::state::{
-    OPERATIONS_AT_ONCE, PENDING_REVOCATIONS, REVOCATIONS, REVOKER_KEY, unix_seconds,
+    OPERATIONS_AT_ONCE, PENDING_REVOCATIONS, REVOCATIONS, REVOKER_KEY, absent, unix_seconds,
 };
 use crate::{Catalog, Error, layout};
 
@@ -21,8 +23,10 @@ use crate::{Catalog, Error, layout};
 pub const TOKENS_VERSION_KEY: &str = "/contrail/tokens-version";
 /// So long after its token has expired, in case some clock is wrong.
 const KEPT_FOR_SECONDS: u64 = 7 * 86_400;
-/// After this, a token is ended in etcd alone.
-const STORE_PATIENCE: Duration = Duration::from_secs(1);
+/// After this, the caller is told that only etcd has the revocation.
+const STORE_PATIENCE: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long one node tries to store pending revocations before another may try too.
 const REVOKER_TURN: Duration = Duration::from_secs(2);
 
@@ -41,20 +45,46 @@ pub async fn restored_revocations(etcd: &Etcd) -> Result<Vec<Revocation>, contra
 }
 
 impl Catalog {
-    /// Stores the revocation, and then makes the `change` that ends its token in etcd. A store that is
-    /// away keeps nobody in: etcd then also notes the revocation as pending, for any node to store.
-    pub async fn revoke(&self, revocation: &Revocation, change: TxnOp) -> Result<(), Error> {
-        let stored = timeout(STORE_PATIENCE, self.store_and_mark(revocation, change.clone())).await;
-        if !matches!(stored, Ok(Ok(()))) {
-            let pending = TxnOp::put(format!("{PENDING_REVOCATIONS}{revocation}"), "", None);
-            self.change([], [change, pending]).await?;
-        }
-        Ok(())
+    /// Makes the `change` that ends a token in etcd, which needs no store. True if the store has the
+    /// revocation too, so that no rollback can undo it. Otherwise this node and the others go on trying.
+    pub async fn revoke(&self, revocation: &Revocation, change: TxnOp) -> Result<bool, Error> {
+        let pending = revocation.pending_key();
+        let (mark, _) = self.enter_mark_with(vec![change, TxnOp::put(&*pending, "", None)]).await?;
+        tokio::spawn(self.clone().store_when_possible(revocation.clone()));
+        let until_stored = async {
+            // A rollback also takes the pending key away, but the mark with it.
+            let is_stored = || self.change([absent(&pending), mark.is_present()], []);
+            while !matches!(is_stored().await, Ok(true)) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        Ok(timeout(STORE_PATIENCE, until_stored).await.is_ok())
     }
 
-    async fn store_and_mark(&self, revocation: &Revocation, change: TxnOp) -> Result<(), Error> {
+    /// Whether the store is yet to get a revocation of the token with this ID.
+    pub async fn has_pending_revocation(&self, token: &str) -> Result<bool, Error> {
+        Ok(!self.etcd.list(&format!("{PENDING_REVOCATIONS}{token}.")).await?.is_empty())
+    }
+
+    /// Goes on even if etcd loses the revocation meanwhile.
+    async fn store_when_possible(self, revocation: Revocation) {
+        if self.trust.unstored_revocations.lock().unwrap().insert(revocation.clone()) {
+            while self.store_revocation(&revocation).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+            self.trust.unstored_revocations.lock().unwrap().remove(&revocation);
+        }
+    }
+
+    async fn store_revocation(&self, revocation: &Revocation) -> Result<(), Error> {
         self.store.put(&layout::revocation(revocation), PutPayload::new()).await?;
-        self.leave_mark_with(vec![change]).await.map(drop)
+        // If etcd has gone back meanwhile, the mark must not vouch for one that lacks the revocation.
+        let restore = [format!("{REVOCATIONS}{revocation}"), TOKENS_VERSION_KEY.into()];
+        let restore = Txn::new()
+            .when([absent(&revocation.pending_key())])
+            .and_then(restore.map(|key| TxnOp::put(key, "", None)));
+        self.leave_mark_with(vec![TxnOp::txn(restore)]).await?;
+        self.change([], [TxnOp::delete(revocation.pending_key(), None)]).await.map(drop)
     }
 
     /// Never returns.
@@ -72,10 +102,7 @@ impl Catalog {
         if self.take_turn(REVOKER_KEY, REVOKER_TURN).await? {
             let keys = self.etcd.list(PENDING_REVOCATIONS).await?;
             for revocation in keys.iter().filter_map(Revocation::in_key) {
-                // If etcd goes back meanwhile, the mark must not vouch for one that lacks the revocation.
-                let restore = TxnOp::put(format!("{REVOCATIONS}{revocation}"), "", None);
-                let changes = [restore, TxnOp::put(TOKENS_VERSION_KEY, "", None)];
-                self.store_and_mark(&revocation, TxnOp::txn(Txn::new().and_then(changes))).await?;
+                self.store_revocation(&revocation).await?;
             }
             self.delete_keys(&keys).await?;
         }
@@ -96,7 +123,7 @@ impl Catalog {
         let stored = self.stored_revocations().await?;
         for revocation in revocations {
             if revocation.is_needed() && !stored.contains(revocation) {
-                self.store.put(&layout::revocation(revocation), PutPayload::new()).await?;
+                self.store_revocation(revocation).await?;
             }
         }
         Ok(())
@@ -131,6 +158,10 @@ impl Catalog {
 }
 
 impl Revocation {
+    fn pending_key(&self) -> String {
+        format!("{PENDING_REVOCATIONS}{self}")
+    }
+
     fn is_needed(&self) -> bool {
         self.expires_unix_seconds
             .is_none_or(|expiry| expiry.saturating_add(KEPT_FOR_SECONDS) > unix_seconds())

@@ -2,36 +2,41 @@
 //!
 //! A node compares etcd with the store's [marks](crate::marks) when it starts, and after any gap in its
 //! contact with etcd. In between it *looks* once a second whether etcd still has the newest mark that
-//! the node has seen. So a request costs neither a read of the store nor one of etcd, and a running
-//! node goes on while the store is away. A node that starts without the store asks the others to vouch.
+//! the node has seen. So a request costs neither a read of the store nor one of etcd.
+//!
+//! That mark alone proves nothing after a gap, since a later one may have come and gone unseen. So
+//! without the store, a node goes on only if etcd has not restarted, or if a node that is sure of etcd
+//! vouches for it. A node that has seen etcd lose a mark knows more than the others, and asks only the store.
 
+use std::collections::HashSet;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use contrail_etcd::{
-    Compare, CompareOp, Etcd, GetOptions, KeyValue, LeaseId, PutOptions, Txn, TxnOp,
+    Compare, CompareOp, Continuity, Etcd, GetOptions, KeyValue, LeaseId, PutOptions, Txn, TxnOp,
 };
 use futures::FutureExt;
-use tokio::sync::{Notify, RwLock};
+use tokio::sync::{Notify, OnceCell, RwLock};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::marks::Mark;
-use crate::rebuild_job::Job;
+use crate::rebuild_job::{Job, order_recovery};
 use crate::shared_read::SharedRead;
 use crate::state::{
     NEWEST_MARK_KEY, PENDING_REVOCATIONS, REBUILD_KEY, REBUILDER_KEY, VOUCHERS, absent,
 };
-use crate::{Catalog, Error};
+use crate::{Catalog, Error, Revocation};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a node goes by one look. A longer gap between two is time enough to restore etcd.
 const TRUST_FOR: Duration = Duration::from_millis(1500);
-/// After this, a node that has a mark goes by that, and one that has none asks the others.
+/// After this, a node also looks for a proof that needs no store.
 const STORE_PATIENCE: Duration = Duration::from_millis(500);
-/// How long a request waits at a node that has no mark.
-const FIRST_MARK_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a request waits at a node that is not sure of etcd.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const VOUCHER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Few, since every node looks. Each that has been vouched for soon signs too.
@@ -45,6 +50,9 @@ const SIGNED: &str = "nothing is lost";
 pub(crate) struct Trust {
     /// The newest mark of the etcd that this node last believed.
     known_mark: Mutex<Option<Mark>>,
+    /// From when etcd lacks that mark, until it has been compared with the store.
+    has_seen_loss: AtomicBool,
+    continuity: OnceCell<Continuity>,
     /// The latest look that etcd answered, with the time at which it began.
     latest: Mutex<Option<(Instant, Standing)>>,
     looks: SharedRead<Result<Standing, contrail_etcd::Error>>,
@@ -56,6 +64,8 @@ pub(crate) struct Trust {
     pub(crate) unattended_rebuild: Notify,
     /// Is told when a look finds revocations that the store lacks.
     pub(crate) pending_revocations: Notify,
+    /// Those that this node has made, and is still trying to store.
+    pub(crate) unstored_revocations: Mutex<HashSet<Revocation>>,
 }
 
 #[derive(Clone, Debug)]
@@ -87,12 +97,15 @@ impl Trust {
             Default::default();
         Trust {
             known_mark,
+            has_seen_loss: AtomicBool::new(false),
+            continuity: OnceCell::new(),
             latest,
             looks: SharedRead::new(),
             comparison,
             judging: RwLock::default(),
             unattended_rebuild,
             pending_revocations,
+            unstored_revocations: Mutex::default(),
         }
     }
 
@@ -104,6 +117,7 @@ impl Trust {
     pub(crate) fn replace_mark(&self, old: &Mark, new: Option<Mark>) {
         let mut known = self.known_mark.lock().unwrap();
         if new.is_none() {
+            self.has_seen_loss.store(true, SeqCst);
             (*known, *self.latest.lock().unwrap()) = (None, None);
         } else if known.as_ref() == Some(old) {
             *known = new;
@@ -112,7 +126,8 @@ impl Trust {
 
     fn recent_standing(&self) -> Option<Standing> {
         let latest = self.latest.lock().unwrap().clone();
-        latest.filter(|(began, _)| began.elapsed() < TRUST_FOR).map(|(_, standing)| standing)
+        let ((began, standing), continuity) = latest.zip(self.continuity.get())?;
+        (began.elapsed() < TRUST_FOR && !continuity.was_broken_since(began)).then_some(standing)
     }
 }
 
@@ -151,33 +166,66 @@ impl Catalog {
     }
 
     async fn look(self) -> Result<Standing, contrail_etcd::Error> {
-        let (mut began, mut has_compared) = (Instant::now(), false);
+        let continuity = self.trust.continuity.get_or_init(|| Continuity::follow(&self.etcd)).await;
+        let (mut began, mut is_confirmed) = (Instant::now(), false);
         loop {
-            if let Some(known) = self.trust.known_mark() {
-                let Some(standing) = self.read_standing(&known).await? else { continue };
-                if has_compared || self.trust.recent_standing().is_some() {
-                    *self.trust.latest.lock().unwrap() = Some((began, standing.clone()));
-                    return Ok(standing);
-                }
-                began = Instant::now();
-                if timeout(STORE_PATIENCE, self.compare_when_possible()).await.is_err() {
-                    // That etcd itself is slow is no reason to believe it.
-                    drop(self.trust.judging.write().await);
-                }
-            } else {
-                let find_mark = async {
-                    tokio::select! {
-                        mark = self.compare_when_possible() => mark,
-                        Ok(Some(mark)) = self.ask_for_voucher() => mark,
-                    }
-                };
-                let Ok(mark) = timeout(FIRST_MARK_PATIENCE, find_mark).await else {
-                    return Ok(Standing::Unconfirmed);
-                };
-                *self.trust.known_mark.lock().unwrap() = Some(mark);
+            if let Some(known) = self.trust.known_mark()
+                && let Some(standing) = self.read_standing(&known).await?
+                && (is_confirmed && !continuity.was_broken_since(began)
+                    || self.trust.recent_standing().is_some())
+            {
+                *self.trust.latest.lock().unwrap() = Some((began, standing.clone()));
+                return Ok(standing);
             }
-            has_compared = true;
+            began = Instant::now();
+            let Ok(mark) = timeout(CONFIRMATION_PATIENCE, self.confirm(continuity)).await else {
+                return Ok(Standing::Unconfirmed);
+            };
+            self.trust.known_mark.lock().unwrap().get_or_insert(mark);
+            is_confirmed = true;
         }
+    }
+
+    /// Gives a mark of an etcd that has lost nothing, or has its rebuild ordered. The caller bounds the time.
+    async fn confirm(&self, continuity: &Continuity) -> Mark {
+        tokio::select! {
+            mark = self.compare_when_possible() => {
+                self.trust.has_seen_loss.store(false, SeqCst);
+                mark
+            }
+            Some(mark) = self.confirm_without_store(continuity) => mark,
+        }
+    }
+
+    async fn confirm_without_store(&self, continuity: &Continuity) -> Option<Mark> {
+        sleep(STORE_PATIENCE).await;
+        // That etcd itself is slow to compare is no reason to do without the store.
+        drop(self.trust.judging.write().await);
+        if self.trust.has_seen_loss.load(SeqCst) {
+            if let Err(error) = self.stop_other_nodes().await {
+                tracing::warn!(%error, "cannot tell the other nodes that etcd has lost writes");
+            }
+            return None;
+        }
+        let by_continuity = async {
+            let (last_believed, _) = self.trust.latest.lock().unwrap().clone()?;
+            continuity.until_shown_since(last_believed).await;
+            self.trust.known_mark()
+        };
+        tokio::select! {
+            Some(mark) = by_continuity => Some(mark),
+            Ok(Some(mark)) = self.ask_for_voucher() => Some(mark),
+            else => None,
+        }
+    }
+
+    /// They may never have seen the mark that etcd has lost. A recovery cannot end without the store.
+    async fn stop_other_nodes(&self) -> Result<(), Error> {
+        let job = self.etcd.get(REBUILD_KEY).await?.as_ref().map(Job::decode);
+        if !job.is_some_and(|job| job.is_recovery && job.progress.is_running) {
+            self.change([], order_recovery()).await?;
+        }
+        Ok(())
     }
 
     /// `None` if etcd has lost the mark. Every node does this each second, so the usual answer holds only counts.
@@ -254,7 +302,7 @@ impl Catalog {
     async fn ask_for_voucher(&self) -> Result<Option<Mark>, Error> {
         sleep(STORE_PATIENCE).await;
         let key = format!("{VOUCHERS}{}", rand::random::<u128>());
-        let id = self.etcd.grant(FIRST_MARK_PATIENCE).await?;
+        let id = self.etcd.grant(CONFIRMATION_PATIENCE).await?;
         let _lease = VoucherLease { etcd: self.etcd.clone(), id };
         let ask = TxnOp::put(&*key, UNSIGNED, Some(PutOptions::new().with_lease(id.0)));
         self.change([absent(&key)], [ask]).await?;

@@ -1,8 +1,8 @@
 //! Signing on, managing tokens, and reading the audit log.
 
 use contrail_api::{
-    AuditFilter, AuditPage, DeviceAuthorization, IssuedToken, NewToken, SignOnGrant, SignOnOutcome,
-    Token, TokenList,
+    AuditFilter, AuditPage, DeviceAuthorization, IssuedToken, NewToken, RevokedToken, SignOnGrant,
+    SignOnOutcome, Token, TokenList,
 };
 
 use crate::{Client, Error, Method};
@@ -21,7 +21,7 @@ impl Client {
         self.json(|node| node.request(Method::GET, "/v1/session")).await
     }
 
-    pub async fn end_session(&self) -> Result<Token, Error> {
+    pub async fn end_session(&self) -> Result<RevokedToken, Error> {
         self.json(|node| node.request(Method::DELETE, "/v1/session")).await
     }
 
@@ -38,7 +38,7 @@ impl Client {
         Ok(list.tokens)
     }
 
-    pub async fn revoke_token(&self, id: &str) -> Result<Token, Error> {
+    pub async fn revoke_token(&self, id: &str) -> Result<RevokedToken, Error> {
         self.json(|node| node.request(Method::DELETE, &format!("/v1/tokens/{id}"))).await
     }
 }

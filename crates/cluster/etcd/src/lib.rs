@@ -14,6 +14,7 @@
 //! [is damaged](KeyValue::is_damaged), and decoding it fails.
 
 pub mod checksum;
+mod continuity;
 mod damage;
 mod failover;
 mod lease;
@@ -23,6 +24,7 @@ mod response;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use continuity::Continuity;
 use damage::{DamageLog, Reply};
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 pub use etcd_client::{CompareOp, DeleteOptions, GetOptions, PutOptions, SortOrder, SortTarget};
@@ -51,6 +53,8 @@ const FIRST_PAGE_KEYS: i64 = 128;
 pub struct Etcd {
     members: Members,
     endpoints: Arc<[String]>,
+    /// For a connection that neither silence nor the lack of a leader ends.
+    options: Arc<ConnectOptions>,
     damage: Arc<DamageLog>,
 }
 
@@ -96,11 +100,11 @@ impl Etcd {
         if let Some(credentials) = credentials {
             options = options.with_tls(credentials.tls_options());
         }
-        let options =
-            options.with_keep_alive(PING_INTERVAL, PING_TIMEOUT).with_require_leader(true);
+        let for_calls =
+            options.clone().with_keep_alive(PING_INTERVAL, PING_TIMEOUT).with_require_leader(true);
         let mut clients = Vec::new();
         for endpoint in endpoints {
-            let client = Client::connect([endpoint], Some(options.clone())).await;
+            let client = Client::connect([endpoint], Some(for_calls.clone())).await;
             clients.push(client.map_err(|error| Error::Refused(format!("{endpoint}: {error}")))?);
         }
         if clients.is_empty() {
@@ -109,6 +113,7 @@ impl Etcd {
         Ok(Etcd {
             members: Members::new(clients),
             endpoints: endpoints.into(),
+            options: options.into(),
             damage: Arc::default(),
         })
     }

@@ -17,6 +17,7 @@ mod pace;
 mod queries;
 mod quota;
 mod rollbacks;
+mod securing;
 mod service;
 mod sign_on;
 mod storage;
@@ -53,6 +54,7 @@ pub use crate::local_server::{LocalServer, Machine};
 use crate::memory::MemoryPlan;
 use crate::queries::{Dependencies, Queries};
 use crate::quota::Quotas;
+use crate::securing::Securing;
 use crate::sign_on::Sessions;
 use crate::storage::Storage;
 use crate::streams::{Followers, StreamRegistry};
@@ -103,6 +105,7 @@ pub async fn run(
     // A task of its own, since it can keep a core busy.
     let rebuilding =
         AbortOnDropHandle::new(tokio::spawn(node.storage.catalog.clone().keep_rebuilding()));
+    let securing = Securing { catalog: &node.storage.catalog, etcd, roster, tokens: &node.tokens };
     // Everything that must run for as long as the node does is here, so its panic ends the process.
     tokio::select! {
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
@@ -113,7 +116,7 @@ pub async fn run(
         () = node.storage.catalog.clone().keep_checking_etcd() => {}
         () = graphs::keep_deleting_outdated_graphs(node.storage.catalog.clone()) => {}
         outcome = rebuilding => outcome.context("cannot rebuild the catalog")?,
-        () = node.keep_securing_older_nodes_changes() => {}
+        () = securing.run() => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|| health.is_fit_for_duties(), || engine::avoid_the_dead(engine, roster)) => {}

@@ -8,8 +8,6 @@ use tokio::time::timeout;
 use crate::Node;
 use crate::http::recordings::refusal;
 
-const SECURING_KEY: &str = "/contrail/catalog/securing";
-const SECURING_INTERVAL: Duration = Duration::from_secs(2);
 /// How long an operator's request waits for the store's word on its token.
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -48,31 +46,5 @@ impl Node {
             _ if self.tokens.is_first_administrator(token) => Ok(()),
             _ => Err(doubt),
         }
-    }
-
-    /// Nodes of 0.1.0 store neither marks nor revocations. So a node does that for them when it
-    /// starts, and then for as long as the cluster is being upgraded. Never returns.
-    pub(crate) async fn keep_securing_older_nodes_changes(&self) {
-        let mut is_due = true;
-        loop {
-            let own = &self.roster.me().view.edition;
-            let is_mixed =
-                self.roster.with_known(|members| members.iter().any(|it| it.view.edition != *own));
-            if is_due || is_mixed {
-                is_due = self.secure_in_turn().await.is_err() || is_mixed;
-            }
-            tokio::time::sleep(SECURING_INTERVAL).await;
-        }
-    }
-
-    /// Does nothing if another node has just done it.
-    async fn secure_in_turn(&self) -> Result<(), ApiError> {
-        let catalog = &self.storage.catalog;
-        self.check_etcd(EtcdCheck::Recent).await?;
-        if catalog.take_turn(SECURING_KEY, SECURING_INTERVAL).await.map_err(refusal)? {
-            catalog.store_revocations(&self.tokens.revocations().await?).await.map_err(refusal)?;
-            catalog.leave_mark().await.map_err(refusal)?;
-        }
-        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use contrail_api::{
     Across, ApiError, ClusterView, EpochList, ErrorCode, LoadPage, QueryFilter, QueryPage,
-    QueryStatus, SavedRecording, SinkRange, Token,
+    QueryStatus, RevokedToken, SavedRecording, SinkRange, Token,
 };
 use contrail_catalog::{Newcomer, UploadId};
 use contrail_engine::{Engine, QueryId};
@@ -41,6 +41,10 @@ pub(crate) trait Service: Send + Sync {
     /// In place of [`Service::check_etcd`]: fails if etcd may have lost this token's revocation.
     async fn confirm_token(&self, _: &Token) -> Result<(), ApiError> {
         Ok(())
+    }
+    /// For a secret that has just been refused: its token, if the store lacks its revocation.
+    async fn pending_revocation(&self, _: &Secret) -> Result<Option<RevokedToken>, ApiError> {
+        Ok(None)
     }
     fn audit_log(&self) -> Option<&AuditLog>;
     async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError>;
@@ -201,6 +205,10 @@ impl Service for Node {
 
     async fn confirm_token(&self, token: &Token) -> Result<(), ApiError> {
         Node::confirm_token(self, token).await
+    }
+
+    async fn pending_revocation(&self, secret: &Secret) -> Result<Option<RevokedToken>, ApiError> {
+        self.tokens.pending_revocation(secret).await
     }
 
     fn audit_log(&self) -> Option<&AuditLog> {

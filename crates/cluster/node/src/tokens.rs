@@ -13,7 +13,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, Token};
+use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, RevokedToken, Token};
 use contrail_catalog::{Catalog, TOKENS_VERSION_KEY};
 use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
 use contrail_settings::Secret;
@@ -199,18 +199,18 @@ impl Tokens {
             .map_or_else(|| copy.entries_of(user).any(is_later), Entry::stops_work))
     }
 
-    pub(crate) async fn revoke(&self, id: &str) -> Result<Token, ApiError> {
+    pub(crate) async fn revoke(&self, id: &str) -> Result<RevokedToken, ApiError> {
         let copy = self.copy_as_of(Instant::now()).await?;
-        let entry = copy.by_id.get(id).ok_or_else(|| unknown(id))?.clone();
-        let revoked_unix_milliseconds = Some(unix_milliseconds());
-        self.withdraw(
-            Entry { is_signed_out: false, revoked_unix_milliseconds, ..entry },
-            Vec::new(),
-        )
-        .await
+        let mut entry = copy.by_id.get(id).ok_or_else(|| unknown(id))?.clone();
+        // A repeat waits for the same revocation, or else a slow store would never be in time.
+        if !(entry.stops_work() && self.describe_revoked(entry.token.clone()).await?.pending) {
+            entry.is_signed_out = false;
+            entry.revoked_unix_milliseconds = Some(unix_milliseconds());
+        }
+        self.withdraw(entry, Vec::new()).await
     }
 
-    pub(crate) async fn sign_out(&self, id: &str) -> Result<Token, ApiError> {
+    pub(crate) async fn sign_out(&self, id: &str) -> Result<RevokedToken, ApiError> {
         self.change_unless_revoked(id, Entry::sign_out).await
     }
 
@@ -236,7 +236,7 @@ impl Tokens {
         &self,
         id: &str,
         change: impl Fn(&mut Entry),
-    ) -> Result<Token, ApiError> {
+    ) -> Result<RevokedToken, ApiError> {
         for _ in 0..CHANGE_ATTEMPTS_MAX {
             let found = self.etcd.get(&key(id)).await.map_err(unavailable)?;
             let found = found.ok_or_else(|| unknown(id))?;
@@ -245,7 +245,7 @@ impl Tokens {
             change(&mut entry);
             if before.revoked || before == entry.token {
                 self.copy_as_of(Instant::now()).await?;
-                return Ok(before);
+                return self.describe_revoked(before).await;
             }
             let unchanged = Compare::mod_revision(key(id), CompareOp::Equal, found.mod_revision());
             if entry.token.revoked {
@@ -261,11 +261,12 @@ impl Tokens {
         &self,
         mut entry: Entry,
         conditions: Vec<Compare>,
-    ) -> Result<Token, ApiError> {
+    ) -> Result<RevokedToken, ApiError> {
         entry.token.revoked = true;
-        self.revoke_durably(&entry, writing(&entry, conditions, Vec::new())).await?;
+        let is_stored =
+            self.revoke_durably(&entry, writing(&entry, conditions, Vec::new())).await?;
         self.copy_as_of(Instant::now()).await?;
-        Ok(entry.token)
+        Ok(RevokedToken { token: entry.token, pending: !is_stored })
     }
 
     async fn write(
@@ -303,11 +304,11 @@ impl Tokens {
         let true_at = Instant::now();
         let version = self.etcd.get(TOKENS_VERSION_KEY).await.map_err(unavailable)?;
         let version = version.map_or(0, |entry| entry.mod_revision());
-        let by_id = match old.filter(|copy| copy.version == version) {
-            Some(unchanged) => unchanged.by_id,
+        let by_id = match old.as_ref().filter(|copy| copy.version == version) {
+            Some(unchanged) => unchanged.by_id.clone(),
             None => {
                 let stored = self.etcd.list(PREFIX).await.map_err(unavailable)?;
-                Arc::new(self.with_restored_revocations(self.table_of(&stored)).await?)
+                Arc::new(self.with_lost_revocations(self.table_of(&stored), old.as_ref()).await?)
             }
         };
         Ok(self.copy.lock().unwrap().insert(TableCopy { by_id, version, true_at }).clone())

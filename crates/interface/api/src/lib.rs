@@ -52,7 +52,7 @@ pub use recordings::{
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;
-pub use tokens::{IssuedToken, NewToken, Token, TokenList, is_same_user};
+pub use tokens::{IssuedToken, NewToken, RevokedToken, Token, TokenList, is_same_user};
 pub use views::{
     AnswerPage, AnswerPageRequest, Cell, EventPage, EventSearch, EventSide, Excerpt,
     ExcerptRequest, Lane, ManyEventsPage, ManyEventsSearch, Panel, Picture, PictureRequest,

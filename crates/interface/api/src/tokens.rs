@@ -47,6 +47,15 @@ pub struct IssuedToken {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RevokedToken {
+    #[serde(flatten)]
+    pub token: Token,
+    /// Only etcd has the revocation so far, so a rollback of etcd could undo it. Repeat the request.
+    #[serde(default)]
+    pub pending: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
     pub tokens: Vec<Token>,
 }

@@ -7,10 +7,12 @@ use contrail_api::{ErrorCode, SignOnGrant, SignOnOutcome, Token};
 use contrail_client::Client;
 use contrail_settings::Secret;
 
+use super::token::{REVOCATION_ATTEMPTS_MAX, not_stored};
 use crate::{cluster::Cluster, exit::bad_input, words};
 
 /// RFC 8628 gives both the first interval between polls, and the step by which it grows.
 const POLL_STEP: Duration = Duration::from_secs(5);
+const SIGN_OUT_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -41,16 +43,18 @@ pub(crate) async fn login(Arguments { cluster }: Arguments) -> anyhow::Result<()
 
 pub(crate) async fn logout(Arguments { cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.client()?;
-    if current_session(&client).await?.is_some() {
+    current_session(&client).await?;
+    for _ in 0..REVOCATION_ATTEMPTS_MAX {
         match client.end_session().await {
-            // A slow or repeated request is refused once it has ended its own session.
+            Ok(session) if session.pending => tokio::time::sleep(SIGN_OUT_PAUSE).await,
+            // A repeated request is refused once its session has ended for good.
             Err(error) if error.code() != Some(ErrorCode::Unauthenticated) => {
                 return Err(error.into());
             }
-            _ => {}
+            _ => return cluster.save_token(Secret::default()),
         }
     }
-    cluster.save_token(Secret::default())
+    Err(not_stored("this session"))
 }
 
 /// A token that an administrator issued may exist nowhere else, so neither command replaces it.

@@ -1,10 +1,17 @@
 //! `contrail token`
 
 use anyhow::anyhow;
-use contrail_api::{NewToken, Token, is_same_user};
+use contrail_api::{ErrorCode, NewToken, Token, is_same_user};
 use contrail_client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{cluster::Cluster, exit::bad_input, output, words};
+use crate::exit::{Status, bad_input};
+use crate::{cluster::Cluster, output, words};
+
+/// Each waits some seconds for a store that is away, which must not keep the next token working.
+const REVOKED_AT_ONCE: usize = 8;
+/// How often a revocation is asked for while the store lacks it.
+pub(super) const REVOCATION_ATTEMPTS_MAX: usize = 4;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -65,7 +72,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             client.tokens().await?.iter().filter(fits).try_for_each(print)
         }
         Action::Revoke(Selection { id: Some(id), .. }) => {
-            Ok(client.revoke_token(&id).await.map(drop)?)
+            check_stored(&revoke(&client, vec![id]).await?)
         }
         Action::Revoke(selection) => revoke_all(&client, &selection).await,
     }
@@ -82,11 +89,36 @@ async fn revoke_all(client: &Client, selection: &Selection) -> anyhow::Result<()
     }
     // The caller's own token goes last, since it is needed for the others.
     let own = client.session().await?.id;
-    tokens.sort_by_key(|token| token.id == own);
-    for token in tokens {
-        print(&client.revoke_token(&token.id).await?)?;
+    let (own, others) = tokens.iter().map(|token| token.id.clone()).partition(|id| *id == own);
+    let pending = [revoke(client, others).await?, revoke(client, own).await?].concat();
+    tokens.into_iter().try_for_each(|token| print(&Token { revoked: true, ..token }))?;
+    check_stored(&pending)
+}
+
+/// Gives the IDs of the tokens whose revocation is still pending.
+async fn revoke(client: &Client, mut ids: Vec<String>) -> anyhow::Result<Vec<String>> {
+    let own = client.session().await?.id;
+    let revoke_one = async |id: String| match client.revoke_token(&id).await {
+        // The caller's own token is refused even here once its revocation is stored.
+        Err(error) if id == own && error.code() == Some(ErrorCode::Unauthenticated) => Ok(None),
+        outcome => outcome.map(|revoked| revoked.pending.then_some(id)),
+    };
+    for _ in 0..REVOCATION_ATTEMPTS_MAX {
+        let replies = stream::iter(ids).map(&revoke_one).buffer_unordered(REVOKED_AT_ONCE);
+        ids = replies.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
     }
-    Ok(())
+    Ok(ids)
+}
+
+fn check_stored(pending: &[String]) -> anyhow::Result<()> {
+    if pending.is_empty() { Ok(()) } else { Err(not_stored(&pending.join(", "))) }
+}
+
+pub(super) fn not_stored(tokens: &str) -> anyhow::Error {
+    Status::Busy.because(anyhow!(
+        "the nodes now refuse {tokens}, but the store does not have that yet, so a rollback of etcd \
+         could undo it; run this command again until it succeeds"
+    ))
 }
 
 fn is_issued_by(token: &Token, user: &str) -> bool {

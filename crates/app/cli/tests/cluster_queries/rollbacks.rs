@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use contrail_api::ErrorCode;
 use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
+use contrail_launcher::testing::TestCluster;
 
 use crate::access::connect_to_etcd;
 use crate::api::code;
-use crate::harness::{Site, assert_answer, echo, ended, eventually};
+use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
 use crate::strangers::trusting;
 
 /// What nodes keep in etcd. The launcher's keys, and those under leases, are left alone.
@@ -38,11 +39,10 @@ impl Snapshot {
     }
 }
 
-/// If the store takes over a second, a revocation is acknowledged while only etcd has it.
-async fn revoke_and_await_store(site: &Site, etcd: &Etcd, token: &str) {
-    site.client.revoke_token(token).await.unwrap();
-    let is_stored = async || etcd.list("/contrail/pending-revocations/").await.unwrap().is_empty();
-    eventually("the store has the revocation", is_stored).await;
+/// As the API's documents say: the request is repeated until its reply calls the revocation safe.
+async fn revoke(site: &Site, token: &str) {
+    let is_safe = async || !site.client.revoke_token(token).await.unwrap().pending;
+    eventually("the revocation is acknowledged", is_safe).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -77,12 +77,25 @@ async fn a_revoked_token_stays_revoked_after_a_rollback_and_an_old_backup() {
     let tokens = [site.token_for("ann").await, site.token_for("bob").await];
     let [revoked, valid] = tokens.each_ref().map(|it| site.through_as(0, &it.secret));
     let snapshot = Snapshot::take(&etcd).await;
-    revoke_and_await_store(&site, &etcd, &tokens[0].token.id).await;
+    site.on(GATEWAYS, TestCluster::pause);
+    let command = site.run(&format!("token revoke {}", tokens[0].token.id), "").await;
+    assert_eq!(command.status.code(), Some(75), "{command:?}");
+    assert_eq!(code(revoked.session().await), ErrorCode::Unauthenticated);
+    assert!(revoked.revoke_token(&tokens[0].token.id).await.unwrap().pending);
+    assert_eq!(code(revoked.revoke_token(&tokens[1].token.id).await), ErrorCode::Unauthenticated);
+    let delay_store = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        site.on(GATEWAYS, TestCluster::resume);
+    };
+    let revoke_and_roll_back = async {
+        revoke(&site, &tokens[0].token.id).await;
+        snapshot.restore(&etcd).await;
+    };
+    tokio::join!(delay_store, revoke_and_roll_back);
     let assert_only_valid_works = async || {
         assert_eq!(code(revoked.recordings().await), ErrorCode::Unauthenticated);
         valid.recordings().await.unwrap();
     };
-    snapshot.restore(&etcd).await;
     assert_only_valid_works().await;
 
     // A backup is restored once the rebuild has ended.
@@ -104,8 +117,9 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
     let rebuilder = TxnOp::put("/contrail/catalog/rebuilder", "", None);
     etcd.txn(Txn::new().and_then([rebuilder])).await.unwrap();
     let snapshot = Snapshot::take(&etcd).await;
-    revoke_and_await_store(&site, &etcd, &tokens[0].token.id).await;
+    revoke(&site, &tokens[0].token.id).await;
     snapshot.restore(&etcd).await;
+    assert_eq!(code(revoked.cluster().await), ErrorCode::Unauthenticated);
     let is_noticed = async || etcd.get(contrail_etcd::LOST_KEY).await.unwrap().is_some();
     eventually("the loss is noticed", is_noticed).await;
     // The pruning of marks may have noticed it first, and the node then goes by its last look for up to a second.

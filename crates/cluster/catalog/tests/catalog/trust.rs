@@ -1,10 +1,12 @@
 //! No node believes an etcd that has lost writes, and the cluster rebuilds the catalog by itself.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use contrail_catalog::{Catalog, Entry, Error, Revocation, restored_revocations};
 use contrail_etcd::{LOST_KEY, Txn, TxnOp};
+use contrail_launcher::testing::TestCluster;
 use contrail_settings::Durability;
 use futures::StreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -13,6 +15,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::fixture::{Commands, Fixture, Sample, hold, named, user};
+use crate::hesitant::Hesitant;
+use crate::lone_etcd::LoneEtcd;
 use crate::races::Pause;
 
 /// Only there to turn a hang into a failure.
@@ -58,6 +62,10 @@ async fn verdict(node: &Catalog) -> Result<(), Error> {
         }
     };
     timeout(LIMIT, ask).await.expect("the node comes to a verdict")
+}
+
+async fn revoke(node: &Catalog, revocation: &Revocation) -> bool {
+    node.revoke(revocation, TxnOp::put("/token", "", None)).await.unwrap()
 }
 
 async fn assert_rebuilding(node: &Catalog) {
@@ -125,6 +133,54 @@ async fn a_running_node_needs_no_store_to_believe_etcd_or_to_notice_a_rollback()
     assert!(matches!(node.check_etcd_now().await, Err(Error::Unconfirmed)));
     fixture.store.is_unlistable.store(false, Ordering::Relaxed);
     assert_eq!(believed_list(&node).await, [saved]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_sees_a_loss_without_the_store_believes_no_other_node_and_stops_them() {
+    let fixture = Fixture::start().await;
+    let (witness, other) = (&fixture.catalog, new_node(&fixture));
+    verdict(witness).await.unwrap();
+    verdict(&other).await.unwrap();
+    let backup = fixture.back_up().await;
+    Sample::new(1).upload(witness).await.unwrap();
+    fixture.store.is_unlistable.store(true, Ordering::Relaxed);
+    fixture.restore(backup).await;
+    let _running = run(&other);
+    for _ in 0..2 {
+        witness.check_etcd_now().await.unwrap_err();
+    }
+    let _running = run(witness);
+    eventually(async || matches!(other.check_etcd().await, Err(Error::Rebuilding(_)))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_that_has_restarted_is_not_believed_without_the_store() {
+    let cluster = tokio::task::block_in_place(|| TestCluster::with_roles(0, &[])).unwrap();
+    let ((member, etcd), store) = (LoneEtcd::start(&cluster).await, Arc::new(Hesitant::default()));
+    let nodes = [(); 2].map(|()| Catalog::new(etcd.clone(), store.clone(), Durability::Vouched));
+    for node in &nodes {
+        verdict(node).await.unwrap();
+    }
+    store.is_unlistable.store(true, Ordering::Relaxed);
+    drop(member);
+    let _restarted = LoneEtcd::start(&cluster).await;
+    eventually(async || etcd.get("/").await.is_ok()).await;
+    let _running = nodes.each_ref().map(run);
+    for node in &nodes {
+        node.check_etcd_now().await.unwrap_err();
+    }
+    store.is_unlistable.store(false, Ordering::Relaxed);
+    verdict(&nodes[0]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_node_goes_on_without_the_store_and_one_member_of_etcd() {
+    let Fixture { catalog, cluster, store, .. } = &Fixture::start().await;
+    cluster.kill("etcd-0").unwrap();
+    eventually(async || catalog.check_etcd_now().await.is_ok()).await;
+    store.is_unlistable.store(true, Ordering::Relaxed);
+    sleep(Duration::from_secs(2)).await;
+    eventually(async || catalog.check_etcd_now().await.is_ok()).await;
 }
 
 async fn node_that_misses_a_change_and_its_loss(fixture: &Fixture) -> Catalog {
@@ -247,7 +303,7 @@ async fn revocations_outlast_etcd_until_their_tokens_have_long_expired() {
         revocation("c", Some(1), None),
     ];
     for revocation in &all {
-        fixture.catalog.revoke(revocation, TxnOp::put("/token", "", None)).await.unwrap();
+        eventually(async || revoke(&fixture.catalog, revocation).await).await;
     }
     fixture.restore(Vec::new()).await;
     believed_list(&fixture.catalog).await;
@@ -390,7 +446,7 @@ async fn a_revocation_needs_no_store_and_another_node_stores_it_later() {
         revoked_unix_milliseconds: Some(7),
     };
     *store.unwritable.lock().unwrap() = Some("");
-    catalog.revoke(&revocation, TxnOp::put("/token", "", None)).await.unwrap();
+    assert!(!revoke(catalog, &revocation).await);
     assert!(etcd.get("/token").await.unwrap().is_some() && !catalog.is_revoked("b").await.unwrap());
 
     *store.unwritable.lock().unwrap() = None;
@@ -400,6 +456,23 @@ async fn a_revocation_needs_no_store_and_another_node_stores_it_later() {
     for token in ["a", "b", "c"] {
         assert_eq!(catalog.is_revoked(token).await.unwrap(), token == "b");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pending_revocation_that_etcd_loses_is_stored_by_its_node() {
+    let Fixture { catalog, etcd, store, .. } = &Fixture::start().await;
+    let revocation = Revocation {
+        token: "a".into(),
+        expires_unix_seconds: None,
+        revoked_unix_milliseconds: None,
+    };
+    *store.unwritable.lock().unwrap() = Some("");
+    assert!(!revoke(catalog, &revocation).await);
+    let loss = TxnOp::delete(format!("/contrail/pending-revocations/{revocation}"), None);
+    etcd.txn(Txn::new().and_then([loss])).await.unwrap();
+    *store.unwritable.lock().unwrap() = None;
+    eventually(async || restored_revocations(etcd).await.unwrap().contains(&revocation)).await;
+    eventually(async || revoke(catalog, &revocation).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -20,6 +20,7 @@ use super::extract::{RecordingInPath, malformed};
 use super::queries::parse_id;
 use super::recordings::refusal;
 use super::server::Connection;
+use super::tokens::reply_to_revocation;
 use super::{Shared, delivery, names};
 use crate::access::{Access, RecordingRight, Subject};
 use crate::quota::Permit;
@@ -137,18 +138,16 @@ pub(super) async fn admit(
 ) -> Result<Response, ApiError> {
     let secret = bearer(request.headers())?;
     let needs_sound_etcd = !OPERATORS_PATTERNS.contains(&pattern_of(&request));
-    if needs_sound_etcd && let Err(refusal) = service.check_etcd(EtcdCheck::Recent).await {
-        // A stranger's connection is soon cut, and a user who waits out a recovery is no stranger.
-        if let Ok(Ok(token)) = timeout(RECOGNITION_TIMEOUT, service.authenticate(&secret)).await {
-            connection.recognise(&token.user, &service.quotas().connections)?;
+    let token = match identify(&*service, &connection, &secret, needs_sound_etcd).await {
+        // Whoever has revoked their own token may repeat that, to learn when it is safe.
+        Err(refusal) if is_revocation(&request) && refusal.code == ErrorCode::Unauthenticated => {
+            let pending = service.pending_revocation(&secret).await?;
+            let repeated = pending.filter(|it| revokes_own(&request, &it.token));
+            return repeated.map(reply_to_revocation).ok_or(refusal);
         }
-        return Err(refusal);
-    }
-    let token = service.authenticate(&secret).await?;
-    if !needs_sound_etcd {
-        service.confirm_token(&token).await?;
-    }
-    connection.recognise(&token.user, &service.quotas().connections)?;
+        outcome => outcome?,
+    };
+    let ends_own_token = revokes_own(&request, &token);
     let slot = service.quotas().requests.try_take(&token.user, 1);
     if slot.is_err() && request.method() == Method::POST && pattern_of(&request) == "/v1/queries" {
         // Otherwise its client would try every other node too, and so add to their load.
@@ -204,7 +203,7 @@ pub(super) async fn admit(
         Box::pin(until_withdrawn(service.clone(), secret, guard.clone(), connection.clone()));
     let outcome = tokio::select! {
         outcome = handle => outcome,
-        refusal = &mut withdrawn => Err(refusal),
+        refusal = &mut withdrawn, if !ends_own_token => Err(refusal),
         () = sleep(HANDLER_TIMEOUT) => Err(unavailable("the request took too long")),
     };
     let response = entry.finish(outcome.into_response()).await;
@@ -219,6 +218,37 @@ pub(super) async fn admit(
         connection.close.cancel();
     });
     Ok(response)
+}
+
+async fn identify(
+    service: &dyn Service,
+    connection: &Connection,
+    secret: &Secret,
+    needs_sound_etcd: bool,
+) -> Result<Token, ApiError> {
+    if needs_sound_etcd && let Err(refusal) = service.check_etcd(EtcdCheck::Recent).await {
+        // A stranger's connection is soon cut, and a user who waits out a recovery is no stranger.
+        if let Ok(Ok(token)) = timeout(RECOGNITION_TIMEOUT, service.authenticate(secret)).await {
+            connection.recognise(&token.user, &service.quotas().connections)?;
+        }
+        return Err(refusal);
+    }
+    let token = service.authenticate(secret).await?;
+    if !needs_sound_etcd {
+        service.confirm_token(&token).await?;
+    }
+    connection.recognise(&token.user, &service.quotas().connections)?;
+    Ok(token)
+}
+
+fn is_revocation(request: &Request) -> bool {
+    request.method() == Method::DELETE
+        && matches!(pattern_of(request), "/v1/session" | "/v1/tokens/{id}")
+}
+
+fn revokes_own(request: &Request, own: &Token) -> bool {
+    is_revocation(request)
+        && request.uri().path().strip_prefix("/v1/tokens/").is_none_or(|id| id == own.id)
 }
 
 /// Goes by the route's pattern, so that a new route below a recording or a query is covered too.

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use contrail_api::{ApiError, IssuedToken, NewToken, Token, TokenList};
+use contrail_api::{ApiError, IssuedToken, NewToken, RevokedToken, Token, TokenList};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -45,16 +47,19 @@ async fn list_tokens(
 }
 
 /// Revokes a token. Within two seconds no node accepts it. For administrators.
+///
+/// 202 means that the store lacks the revocation, so a rollback of etcd could undo it. Repeat until 200.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
-    responses((status = OK, body = Token), (status = "default", body = ApiError)))]
+    responses((status = OK, body = RevokedToken), (status = ACCEPTED, body = RevokedToken),
+        (status = "default", body = ApiError)))]
 async fn revoke_token(
     State(node): State<Arc<Node>>,
     _: Administrator,
     Path(id): Path<String>,
-) -> Result<Json<Token>, ApiError> {
-    let token = node.tokens.revoke(&id).await?;
-    tracing::info!(token = token.id, user = token.user, "revoked a token");
-    Ok(Json(token))
+) -> Result<Response, ApiError> {
+    let revoked = node.tokens.revoke(&id).await?;
+    tracing::info!(token = id, user = revoked.token.user, "revoked a token");
+    Ok(reply_to_revocation(revoked))
 }
 
 /// The caller's own token.
@@ -65,13 +70,24 @@ async fn session(Caller(token): Caller) -> Json<Token> {
 }
 
 /// Revokes the caller's own token, if it came from signing on. Any other stays as it is.
+///
+/// 202 means that a rollback of etcd could undo that. A repeat gets 401 once none can.
 #[utoipa::path(delete, path = "/v1/session", tag = "tokens",
-    responses((status = OK, body = Token), (status = "default", body = ApiError)))]
+    responses((status = OK, body = RevokedToken), (status = ACCEPTED, body = RevokedToken),
+        (status = "default", body = ApiError)))]
 async fn end_session(
     State(node): State<Arc<Node>>,
     Caller(token): Caller,
-) -> Result<Json<Token>, ApiError> {
-    Ok(Json(if token.signed_on { node.tokens.sign_out(&token.id).await? } else { token }))
+) -> Result<Response, ApiError> {
+    Ok(reply_to_revocation(match token.signed_on {
+        true => node.tokens.sign_out(&token.id).await?,
+        false => RevokedToken { token, pending: false },
+    }))
+}
+
+pub(super) fn reply_to_revocation(revoked: RevokedToken) -> Response {
+    let status = if revoked.pending { StatusCode::ACCEPTED } else { StatusCode::OK };
+    (status, Json(revoked)).into_response()
 }
 
 pub(super) fn describe(token: &Token) -> String {

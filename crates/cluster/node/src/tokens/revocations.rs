@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
-use contrail_api::{ApiError, ErrorCode};
+use contrail_api::{ApiError, ErrorCode, RevokedToken, Token};
 use contrail_catalog::{Revocation, restored_revocations};
 use contrail_etcd::{DeleteOptions, Txn, TxnOp};
+use contrail_settings::Secret;
 
-use super::{Entry, Tokens};
+use super::{Entry, ID_LENGTH, TableCopy, Tokens};
 use crate::queries::unix_milliseconds;
 use crate::stored::unavailable;
 
@@ -37,26 +38,49 @@ impl Tokens {
         Err(ApiError::new(ErrorCode::Forbidden, reason))
     }
 
-    /// `change` writes the revoked `entry`.
-    pub(super) async fn revoke_durably(&self, entry: &Entry, change: Txn) -> Result<(), ApiError> {
+    /// `change` writes the revoked `entry`. True if no rollback can undo that.
+    pub(super) async fn revoke_durably(
+        &self,
+        entry: &Entry,
+        change: Txn,
+    ) -> Result<bool, ApiError> {
         let (catalog, revocation) = (self.catalog.clone(), entry.revocation());
-        // In a task of its own, since a request ends with its token.
+        // In a task of its own, since a request ends if its client leaves.
         let revoke = async move { catalog.revoke(&revocation, TxnOp::txn(change)).await };
         tokio::spawn(revoke).await.map_err(unavailable)?.map_err(unavailable)
     }
 
-    /// Of every token that etcd has as revoked or signed out.
-    pub(crate) async fn revocations(&self) -> Result<Vec<Revocation>, ApiError> {
-        let copy = self.copy_as_of(Instant::now()).await?;
-        Ok(copy.by_id.values().filter(|entry| entry.token.revoked).map(Entry::revocation).collect())
+    pub(super) async fn describe_revoked(&self, token: Token) -> Result<RevokedToken, ApiError> {
+        let pending = token.revoked
+            && self.catalog.has_pending_revocation(&token.id).await.map_err(unavailable)?;
+        Ok(RevokedToken { token, pending })
     }
 
-    /// Ends the tokens whose entries are older than a revocation that a rebuild found in the store.
-    pub(super) async fn with_restored_revocations(
+    /// For a secret that [`Tokens::check`] has just refused.
+    pub(crate) async fn pending_revocation(
+        &self,
+        secret: &Secret,
+    ) -> Result<Option<RevokedToken>, ApiError> {
+        let hash = secret.hash();
+        let entry = self.copy().and_then(|copy| copy.by_id.get(&hash[..ID_LENGTH]).cloned());
+        let Some(entry) = entry.filter(|entry| entry.hash == hash) else { return Ok(None) };
+        Ok(Some(self.describe_revoked(entry.token).await?).filter(|revoked| revoked.pending))
+    }
+
+    /// Of every token that etcd has as revoked or signed out.
+    pub(crate) async fn revocations(&self) -> Result<Vec<Revocation>, ApiError> {
+        Ok(self.copy_as_of(Instant::now()).await?.revocations().collect())
+    }
+
+    /// Ends the tokens whose entries are older than a revocation that a rebuild found in the store, or
+    /// that this node saw in its `earlier` copy.
+    pub(super) async fn with_lost_revocations(
         &self,
         mut by_id: HashMap<String, Entry>,
+        earlier: Option<&TableCopy>,
     ) -> Result<HashMap<String, Entry>, ApiError> {
-        for revocation in restored_revocations(&self.etcd).await.map_err(unavailable)? {
+        let restored = restored_revocations(&self.etcd).await.map_err(unavailable)?;
+        for revocation in earlier.into_iter().flat_map(TableCopy::revocations).chain(restored) {
             if let Some(entry) = by_id.get_mut(&revocation.token).filter(|it| !it.stops_work()) {
                 entry.token.revoked = true;
                 entry.is_signed_out = revocation.revoked_unix_milliseconds.is_none();
@@ -64,6 +88,12 @@ impl Tokens {
             }
         }
         Ok(by_id)
+    }
+}
+
+impl TableCopy {
+    fn revocations(&self) -> impl Iterator<Item = Revocation> {
+        self.by_id.values().filter(|entry| entry.token.revoked).map(Entry::revocation)
     }
 }
 

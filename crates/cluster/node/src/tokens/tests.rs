@@ -18,6 +18,20 @@ pub(crate) fn tokens_of(cluster: &TestCluster, etcd: Etcd) -> Tokens {
     Tokens::new(etcd, catalog, &cluster.node_settings(0).unwrap().administrator_token_hash)
 }
 
+pub(crate) fn catalog_of(tokens: &Tokens) -> &Catalog {
+    &tokens.catalog
+}
+
+/// The limit only turns a hang into a failure.
+pub(crate) async fn eventually(holds: impl AsyncFn() -> bool) {
+    let poll = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(300), poll).await.unwrap();
+}
+
 async fn start() -> (TestCluster, Tokens) {
     let cluster = tokio::task::block_in_place(|| TestCluster::etcd(1)).unwrap();
     let tokens = tokens_of(&cluster, connect(&cluster).await);
@@ -226,18 +240,20 @@ async fn a_sign_out_and_a_revocation_outlast_an_etcd_that_has_lost_them() {
     let (_cluster, tokens) = &start().await;
     let [signed_out, revoked] = [issue(tokens, 86_400).await, issue(tokens, 86_400).await];
     let backup = tokens.etcd.list(PREFIX).await.unwrap();
-    tokens.sign_out(&signed_out.token.id).await.unwrap();
-    tokens.revoke(&revoked.token.id).await.unwrap();
+    eventually(async || !tokens.sign_out(&signed_out.token.id).await.unwrap().pending).await;
+    eventually(async || !tokens.revoke(&revoked.token.id).await.unwrap().pending).await;
 
     let all = contrail_etcd::DeleteOptions::new().with_prefix();
     let mut rollback = vec![TxnOp::delete("/contrail/catalog/", Some(all))];
     rollback.extend(backup.iter().map(|entry| TxnOp::put(entry.key(), entry.value(), None)));
     rollback.push(TxnOp::put(TOKENS_VERSION_KEY, "", None));
     tokens.etcd.txn(Txn::new().and_then(rollback)).await.unwrap();
-    tokio::spawn(tokens.catalog.clone().keep_rebuilding());
-    while tokens.catalog.check_etcd_now().await.is_err() {
-        tokio::time::sleep(Duration::from_millis(50)).await;
+    for ended in [&signed_out, &revoked] {
+        tokens.check(&Secret::new(&ended.secret)).await.unwrap_err();
     }
+    tokio::spawn(tokens.catalog.clone().keep_rebuilding());
+    eventually(async || tokens.catalog.check_etcd_now().await.is_ok()).await;
+    let tokens = Tokens::new(tokens.etcd.clone(), tokens.catalog.clone(), &tokens.first.hash);
     for (IssuedToken { token, secret }, stops_work) in [(signed_out, false), (revoked, true)] {
         tokens.check(&Secret::new(secret)).await.unwrap_err();
         assert_eq!(tokens.stops_work(&token.id, "ann", 0).await.unwrap(), stops_work);
