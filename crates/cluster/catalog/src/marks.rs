@@ -10,12 +10,14 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use contrail_etcd::{Compare, CompareOp, GetOptions, KeyValue, LOST_KEY, Txn, TxnOp};
+use contrail_etcd::{
+    Compare, CompareOp, GetOptions, KeyValue, LOST_KEY, RESTORED_EARLY_KEY, Txn, TxnOp,
+};
 use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::rebuild_job::order_recovery;
 use crate::state::{
-    Folder, MARKS, NEWEST_MARK_KEY, OPERATIONS_AT_ONCE, Seen, folder_key, unix_milliseconds,
+    Folder, MARKS, NEWEST_MARK_KEY, OPERATIONS_AT_ONCE, Seen, absent, folder_key, unix_milliseconds,
 };
 use crate::{Catalog, Error, UploadId, layout};
 
@@ -161,7 +163,8 @@ impl Catalog {
             return self.declare_behind(&[]).await;
         }
         let mark = Mark::random();
-        self.change([], mark.enter_as_newest()).await?;
+        let later_losses_count = vec![TxnOp::delete(RESTORED_EARLY_KEY, None)];
+        self.change([], [mark.enter_as_newest(), later_losses_count].concat()).await?;
         self.store_mark(&mark).await.map(|()| mark)
     }
 
@@ -170,7 +173,8 @@ impl Catalog {
             "etcd has lost acknowledged writes; requests wait until the catalog is rebuilt"
         );
         let mark = Mark::random();
-        let loss = vec![TxnOp::put(LOST_KEY, "", None)];
+        let note = [TxnOp::put(LOST_KEY, "", None)];
+        let loss = vec![TxnOp::txn(Txn::new().when([absent(RESTORED_EARLY_KEY)]).and_then(note))];
         self.change([], [order_recovery(), mark.enter_as_newest(), loss].concat()).await?;
         self.store_mark(&mark).await?;
         for marks in missing.chunks(OPERATIONS_AT_ONCE) {

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use contrail_etcd::{Compare, CompareOp, DeleteOptions, KeyValue, Lease, TxnOp};
+use contrail_etcd::{
+    Compare, CompareOp, DeleteOptions, KeyValue, Lease, RESTORED_EARLY_KEY, TxnOp,
+};
 use futures::future::try_join_all;
 use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
@@ -172,6 +174,9 @@ impl Catalog {
     /// Stops early if etcd no longer has the job as this node saved it.
     async fn take_steps(&self, job: &mut Job) -> Result<(), Error> {
         self.restore_revocations().await?;
+        if job.is_recovery {
+            self.restore_identities().await?;
+        }
         let survey = self.survey_store().await?;
         let done = survey.folders.partition_point(|name| Some(*name) <= job.done_through);
         let count = |job: &mut Job| {
@@ -203,7 +208,8 @@ impl Catalog {
         if job.is_recovery {
             sleep(CACHES_EXPIRE_AFTER).await;
         }
-        if self.save_job(job, |job| job.progress.is_running = false, Vec::new()).await? {
+        let later_losses_count = vec![TxnOp::delete(RESTORED_EARLY_KEY, None)];
+        if self.save_job(job, |job| job.progress.is_running = false, later_losses_count).await? {
             tracing::info!(folders = job.progress.folders_total, "rebuilt the catalog");
         }
         Ok(())

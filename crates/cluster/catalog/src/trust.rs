@@ -19,7 +19,7 @@ use contrail_etcd::{
 };
 use futures::FutureExt;
 use tokio::sync::{Notify, OnceCell, RwLock};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::marks::Mark;
@@ -178,8 +178,15 @@ impl Catalog {
                 return Ok(standing);
             }
             began = Instant::now();
-            let Ok(mark) = timeout(CONFIRMATION_PATIENCE, self.confirm(continuity)).await else {
-                return Ok(Standing::Unconfirmed);
+            let give_up = async {
+                sleep(CONFIRMATION_PATIENCE).await;
+                // A comparison that waits only for etcd has etcd's own deadline.
+                drop(self.trust.judging.write().await);
+                sleep(RETRY_PAUSE).await;
+            };
+            let mark = tokio::select! {
+                mark = self.confirm(continuity) => mark,
+                () = give_up => return Ok(Standing::Unconfirmed),
             };
             self.trust.known_mark.lock().unwrap().get_or_insert(mark);
             is_confirmed = true;

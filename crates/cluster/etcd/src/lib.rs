@@ -38,6 +38,8 @@ pub use response::{GetResponse, KeyValue, TxnResponse, reads};
 pub const MEMBERS_PREFIX: &str = "/contrail/members/";
 /// A node writes this on finding that etcd has lost data. No backup is made while it exists.
 pub const LOST_KEY: &str = "/contrail/lost";
+/// A backup was restored before any node had noticed the loss. It goes when the rebuild has ended.
+pub const RESTORED_EARLY_KEY: &str = "/contrail/catalog/restored-early";
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_secs(6);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);

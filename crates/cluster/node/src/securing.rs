@@ -62,7 +62,7 @@ impl Securing<'_> {
         let (is_mixed, revision) =
             (self.are_editions_mixed().await?, self.tokens_revision().await?);
         catalog.store_revocations(&tokens.revocations().await?).await.map_err(refusal)?;
-        catalog.leave_mark().await.map_err(refusal)?;
+        catalog.store_identities().await.map_err(refusal)?;
         let note = TxnOp::put(SECURED_TOKENS_KEY, revision.to_string(), None);
         etcd.txn(Txn::new().and_then([note])).await.map_err(unavailable)?;
         Ok(is_mixed)

@@ -110,7 +110,7 @@ impl Tokens {
     ) -> Result<IssuedToken, ApiError> {
         let NewToken { user, administrator, groups, valid_seconds } = request;
         let copy = self.copy_as_of(Instant::now()).await?;
-        let user = user_names::spelling(&self.etcd, &user, &copy.users()).await?;
+        let user = user_names::spelling(&self.etcd, &self.catalog, &user, &copy.users()).await?;
         let issued_by = Some(issued_by.into());
         let token = Token { user, administrator, groups, issued_by, ..Token::default() };
         let valid_seconds = valid_seconds.unwrap_or(DEFAULT_VALID_SECONDS).into();
@@ -130,8 +130,8 @@ impl Tokens {
             ));
         }
         let copy = self.copy_as_of(Instant::now()).await?;
-        let user = user_names::spelling(&self.etcd, &user, &copy.users()).await?;
-        user_names::bind(&self.etcd, &user, &account).await?;
+        let user = user_names::spelling(&self.etcd, &self.catalog, &user, &copy.users()).await?;
+        user_names::bind(&self.catalog, &user, &account).await?;
         self.count_sign_on(&user).await?;
         // No user can push out a revocation, which may still have work to stop.
         let is_session = |entry: &&Entry| entry.token.signed_on && !entry.stops_work();

@@ -14,6 +14,7 @@ use super::Routes;
 use super::extract::JsonBody;
 use crate::Node;
 use crate::audit::ENTRY_BYTES_MAX;
+use crate::rollbacks::EtcdCheck;
 use crate::sign_on::Sessions;
 
 const ROUTE: &str = "POST /v1/sign-on";
@@ -46,7 +47,10 @@ async fn sign_on(
     State(node): State<Arc<Node>>,
     JsonBody(grant): JsonBody<SignOnGrant>,
 ) -> Result<Json<SignOnOutcome>, ApiError> {
-    let issued = match sessions(&node)?.sign_on(grant).await? {
+    let sessions = sessions(&node)?;
+    // Before the code is used up.
+    node.check_etcd(EtcdCheck::Recent).await?;
+    let issued = match sessions.sign_on(grant).await? {
         SignOnOutcome::Issued(issued) => issued,
         pending => return Ok(Json(pending)),
     };

@@ -235,6 +235,66 @@ async fn a_name_stays_with_the_account_that_first_signed_on_under_it() {
     assert_eq!(sign_on("new", "2").await, None);
 }
 
+/// Repeats what a stall of etcd or a rebuild has refused, as clients do.
+async fn patiently<T>(request: impl AsyncFn() -> Result<T, ApiError>) -> Result<T, ErrorCode> {
+    let outcome = Mutex::new(Err(ErrorCode::Unavailable));
+    eventually(async || {
+        let latest = request().await.map_err(|error| error.code);
+        let is_final = !matches!(latest, Err(ErrorCode::Unavailable));
+        *outcome.lock().unwrap() = latest;
+        is_final
+    })
+    .await;
+    outcome.into_inner().unwrap()
+}
+
+async fn empty_etcd(etcd: &Etcd) {
+    let all = || Some(contrail_etcd::DeleteOptions::new().with_prefix());
+    let areas = ["catalog", "subjects", "spellings", "tokens"];
+    let deletions = areas.map(|area| TxnOp::delete(format!("/contrail/{area}"), all()));
+    etcd.txn(Txn::new().and_then(deletions)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_keeps_its_account_and_its_spelling_when_etcd_is_lost() {
+    let (_cluster, tokens) = &start().await;
+    tokio::spawn(tokens.catalog.clone().keep_rebuilding());
+    let sign_on = async |user: &str, sub: &str| {
+        let session = async || tokens.begin_session(identity(user, "issuer", sub), 60).await;
+        patiently(session).await.map(|issued| issued.token.user)
+    };
+    let issue = async |user: &str| {
+        let request = || NewToken { user: user.into(), ..NewToken::default() };
+        patiently(async || tokens.issue(request(), "root").await).await.unwrap().token.user
+    };
+    sign_on("ann@example.com", "former").await.unwrap();
+    let hand_on = TxnOp::delete("/contrail/subjects/ann@example.com", None);
+    tokens.etcd.txn(Txn::new().and_then([hand_on])).await.unwrap();
+    sign_on("ann@example.com", "owner").await.unwrap();
+    issue("Bob@example.com").await;
+
+    empty_etcd(&tokens.etcd).await;
+    for (user, sub) in [("ann@example.com", "former"), ("ANN@example.com", "stranger")] {
+        assert_eq!(sign_on(user, sub).await, Err(ErrorCode::Forbidden));
+    }
+    assert_eq!(sign_on("Ann@example.com", "owner").await.unwrap(), "ann@example.com");
+    assert_eq!(issue("bob@example.com").await, "Bob@example.com");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_name_is_given_away_while_only_a_backup_knows_its_account() {
+    let (_cluster, tokens) = &start().await;
+    let write = async |change| tokens.etcd.txn(Txn::new().and_then([change])).await.unwrap();
+    let loss = || TxnOp::put(contrail_etcd::LOST_KEY, "", None);
+    let sign_on = async || tokens.begin_session(identity("ann", "issuer", "1"), 60).await;
+    write(loss()).await;
+    eventually(async || sign_on().await.unwrap_err().message.contains("cluster restore")).await;
+    write(TxnOp::delete(contrail_etcd::LOST_KEY, None)).await;
+    eventually(async || tokens.catalog.store_identities().await.is_ok()).await;
+    write(loss()).await;
+    patiently(sign_on).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sign_out_and_a_revocation_outlast_an_etcd_that_has_lost_them() {
     let (_cluster, tokens) = &start().await;
