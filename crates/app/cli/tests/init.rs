@@ -121,3 +121,71 @@ fn a_step_of_a_rotation_that_was_cut_short_is_finished_and_not_skipped() {
     assert!(scratch.must("rotate-certificates").contains("Step 1"));
     assert!(scratch.must("rotate-certificates").contains("Step 2"));
 }
+
+#[test]
+fn a_limit_that_would_delete_everything_is_refused() {
+    let scratch = Scratch::new();
+    for key in [
+        "recording_retention_seconds",
+        "kept_past_seconds",
+        "query_retention_seconds",
+        "queries_kept",
+        "abandoned_upload_seconds",
+    ] {
+        scratch.write("plan.toml", &format!("{EXAMPLE}\n[limits]\n{key} = 0\n"));
+        scratch.check_is_refused_with_no_change("init plan.toml");
+        scratch.write("plan.toml", &format!("{EXAMPLE}\n[limits]\n{key} = 1000\n"));
+        scratch.must("init plan.toml");
+    }
+}
+
+#[test]
+fn a_host_config_has_no_unasked_key_that_the_first_release_refuses() {
+    let known = "cores_per_query answer_size answer_room_per_user queries_per_user \
+        share_per_user_percent query_retention_seconds queries_kept large_queries_per_user \
+        recordings_per_user recordings_per_cluster lengths_per_user client_timeout_seconds \
+        stall_timeout_seconds abandoned_upload_seconds link_after_queries link_on_upload generation \
+        issuer client_id scope user_claim groups_claim session_seconds";
+    let scratch = Scratch::new();
+    let sign_on = "[access.sign_on]\nissuer = 'https://id.example.com'\nclient_id = 'contrail'";
+    scratch.write("plan.toml", &format!("{EXAMPLE}\n{sign_on}\n"));
+    scratch.must("init plan.toml");
+    let config = scratch.read("cluster/hosts/alpha/cluster.toml");
+    for table in ["[limits]\n", "[access.sign_on]\n"] {
+        let lines = config.split_once(table).unwrap().1.lines();
+        for (key, _) in lines.map_while(|line| line.split_once(" = ")) {
+            assert!(known.split(' ').any(|it| it == key), "{key}");
+        }
+    }
+}
+
+#[test]
+fn a_pool_in_a_network_needs_no_alias_beside_named_nodes() {
+    let scratch = Scratch::new();
+    let plan = "etcd.endpoints = ['https://etcd.example.com']
+        store = { endpoints = ['https://s3.example.com'], bucket = 'b', region = 'r', \
+                  access_key = 'a', secret_key = 's', durability = 'vouched' }
+        defaults = { cores = 2, memory = '4 GiB', data = '/data' }
+        host = [{ name = 'named', roles = ['node'] },
+                { name = 'pool', roles = ['node'], network = '10.0.0.0/16' }]";
+    scratch.write("plan.toml", plan);
+    scratch.must("init plan.toml");
+    scratch.write("plan.toml", &plan.replace("{ name = 'named', roles = ['node'] },", ""));
+    scratch.check_is_refused_with_no_change("init plan.toml");
+}
+
+#[test]
+fn host_configs_hold_no_order_to_stop() {
+    let scratch = Scratch::new();
+    scratch.must("init plan.toml");
+    // A start has once been tried from this folder.
+    scratch.write("cluster/hosts/alpha/run/etcd-alpha/lock", "");
+    let before = files_in(&scratch.path("cluster"));
+    scratch.must("down");
+    assert!(files_in(&scratch.path("cluster")) == before);
+
+    let left_by_an_earlier_release = "cluster/hosts/bravo/run/etcd-bravo/stop";
+    scratch.write(left_by_an_earlier_release, "");
+    scratch.must("rotate-certificates");
+    assert!(!scratch.path(left_by_an_earlier_release).exists());
+}

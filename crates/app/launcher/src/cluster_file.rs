@@ -146,9 +146,15 @@ impl ClusterFile {
     /// Without the hosts that this one never calls by name, which in a large cluster are most.
     pub(crate) fn seen_from(&self, host: &Host) -> ClusterFile {
         let gateways = self.gateways_for(host);
+        // The copy is checked as the whole file is, so a pool's must have a node that clients can find.
+        let reachable = host.network.and_then(|_| self.node_for_clients());
         let matters = |other: &&Host| {
             other.roles.iter().any(|role| !matches!(role, Role::Node | Role::Gateway))
-                || gateways.iter().chain([&host]).any(|one| one.name == other.name)
+                || gateways
+                    .iter()
+                    .chain([&host])
+                    .chain(&reachable)
+                    .any(|one| one.name == other.name)
         };
         ClusterFile {
             defaults: self.defaults.clone(),
@@ -165,6 +171,10 @@ impl ClusterFile {
         }
     }
 
+    fn node_for_clients(&self) -> Option<&Host> {
+        self.hosts_with(Role::Node).find(|host| !host.client_urls().is_empty())
+    }
+
     fn check(&self) -> Result<()> {
         let mut names = BTreeSet::new();
         let mut processes = BTreeSet::new();
@@ -175,10 +185,9 @@ impl ClusterFile {
                 ensure!(processes.insert(name.clone()), "two processes would be named `{name}`");
             }
         }
-        let is_reachable = |host: &Host| !host.client_urls().is_empty();
         ensure!(
             self.hosts.iter().all(|host| host.network.is_none())
-                || self.hosts_with(Role::Node).any(is_reachable),
+                || self.node_for_clients().is_some(),
             "clients could find no node: give the pool an `alias`, or list some nodes by name"
         );
         let (own_etcd, own_store) = (self.etcd.is_some(), self.store.is_some());

@@ -15,7 +15,7 @@ use crate::cluster_file::{ClusterFile, FILE_NAME, Host, Port, Role};
 use crate::host_config::{
     HOSTS_FOLDER, HostConfig, IDENTITY_FILE, Identity, create_private_folder, tls_files,
 };
-use crate::site::Misuse;
+use crate::site::{Misuse, Site};
 use crate::{ceph, etcd, pool, tls};
 
 pub(crate) const CLIENT_FILE: &str = "client.toml";
@@ -49,6 +49,7 @@ type Voters = BTreeSet<String>;
 /// Writes `client.toml` and every host's config into `folder`. Secrets that are there already are
 /// kept, so running it again with more hosts grows the same cluster.
 pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
+    check_limits(cluster)?;
     create_private_folder(folder)?;
     let _lock = lock(folder)?;
     let path = folder.join(SECRETS_FILE);
@@ -69,6 +70,7 @@ pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
 /// its number. Hosts that are one step apart trust each other, so they can restart one at a time.
 pub(crate) fn rotate_certificates(folder: &Path) -> Result<u8> {
     let cluster = ClusterFile::load(&folder.join(FILE_NAME))?;
+    check_limits(&cluster)?;
     let _lock = lock(folder)?;
     let path = folder.join(SECRETS_FILE);
     let mut secrets: Secrets = read(&path)?;
@@ -86,6 +88,11 @@ pub(crate) fn rotate_certificates(folder: &Path) -> Result<u8> {
     write_configs(folder, &cluster, &secrets)
         .context("the step is taken; finish it with `contrail cluster init`")?;
     Ok(secrets.rotation_step())
+}
+
+/// Loading a file does not check these, so that a host with a wrong limit can still be shown and stopped.
+fn check_limits(cluster: &ClusterFile) -> Result<(), Misuse> {
+    cluster.limits.check().map_err(|problem| Misuse(problem.into()))
 }
 
 /// Two commands at once could leave the configs with other secrets than those that are kept.
@@ -193,6 +200,8 @@ fn write_configs(folder: &Path, cluster: &ClusterFile, secrets: &Secrets) -> Res
         write(&config.join(IDENTITY_FILE), &secrets.identity(cluster, host)?)?;
         if host.is_pool() {
             pool::write_settings(HostConfig::open(&config)?)?;
+        } else {
+            Site::open(&config)?.withdraw_obeyed_orders();
         }
         // Last, since it shows which step of a rotation the config has reached.
         write_private(&files.ca, secrets.trusted_authorities().as_bytes())?;

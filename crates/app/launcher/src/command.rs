@@ -137,13 +137,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Action::AcceptLoss { name } => accept_loss(Site::open(folder)?.find(&name)?),
         Action::Backup { accept_loss } => {
             let on_loss = if accept_loss { OnLoss::Accept } else { OnLoss::Refuse };
+            let (etcd, cluster_id) = etcd_and_cluster_id(folder)?;
             let keys =
-                backup::back_up(&etcd_client(folder)?, on_loss, BufWriter::new(std::io::stdout()))?;
+                backup::back_up(&etcd, &cluster_id, on_loss, BufWriter::new(std::io::stdout()))?;
             say!("{keys} keys are backed up");
             Ok(())
         }
         Action::Restore => {
-            let keys = backup::restore(&etcd_client(folder)?, std::io::stdin().lock())?;
+            let (etcd, cluster_id) = etcd_and_cluster_id(folder)?;
+            let keys = backup::restore(&etcd, &cluster_id, std::io::stdin().lock())?;
             say!("{keys} keys are restored");
             Ok(())
         }
@@ -293,13 +295,14 @@ fn init(file: &Path, folder: &Path) -> Result<()> {
 }
 
 /// Any host config can reach etcd, even a pool's.
-fn etcd_client(folder: &Path) -> Result<etcd::Client> {
+fn etcd_and_cluster_id(folder: &Path) -> Result<(etcd::Client, String)> {
     if folder.join(IDENTITY_FILE).exists() {
-        return etcd::Client::for_cluster(&HostConfig::open(folder)?);
+        let config = HostConfig::open(folder)?;
+        return Ok((etcd::Client::for_cluster(&config)?, config.identity.cluster_id));
     }
     let hosts = ClusterFile::load(&folder.join(FILE_NAME))?.hosts;
     let first = hosts.first().context("the cluster has no hosts")?;
-    etcd_client(&folder.join(HOSTS_FOLDER).join(&first.name))
+    etcd_and_cluster_id(&folder.join(HOSTS_FOLDER).join(&first.name))
 }
 
 fn rotate_certificates(folder: &Path) -> Result<()> {

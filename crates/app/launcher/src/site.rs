@@ -1,5 +1,6 @@
 //! The processes that one folder stands for on this machine: a host's config, or a whole cluster.
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread;
@@ -15,6 +16,8 @@ use crate::supervisor::{self, POLL};
 
 /// How long a supervisor may take to end, once its daemon is dead or it has been told to stop.
 const SUPERVISOR_END_LIMIT: Duration = Duration::from_secs(20);
+/// For a `cluster run` that holds no lock to see an order.
+const ORDER_LINGERS_FOR: Duration = Duration::from_millis(500);
 /// A process that keeps ending is started again after a pause that doubles up to this.
 const RESTART_PAUSE_MAX: Duration = Duration::from_secs(16);
 
@@ -54,9 +57,10 @@ impl Site {
         })
     }
 
-    /// Stops every process, and returns when all are gone.
+    /// Stops every process, and returns when all are gone. It leaves no order behind, which would stop
+    /// a running host if these configs were copied there.
     pub(crate) fn stop(&self) -> Result<()> {
-        for process in &self.processes {
+        for process in self.processes.iter().filter(|process| may_obey(process)) {
             process.give(Order::Stop)?;
         }
         for process in &self.processes {
@@ -69,14 +73,27 @@ impl Site {
                 holds_within(SUPERVISOR_END_LIMIT, || daemon.is_none_or(is_gone));
             }
         }
+        thread::sleep(ORDER_LINGERS_FOR);
+        holds_within(SUPERVISOR_END_LIMIT, || !self.processes.iter().any(is_being_run));
+        self.withdraw_obeyed_orders();
         Ok(())
+    }
+
+    pub(crate) fn withdraw_obeyed_orders(&self) {
+        let is_over = |process: &&Process| !process.has_supervisor() && !is_being_run(process);
+        self.processes.iter().filter(is_over).for_each(|process| process.withdraw(Order::Stop));
     }
 
     /// Runs every process, and starts again any that ends, until told to stop.
     pub(crate) fn run(&self) -> Result<()> {
+        let mut locks = Vec::new();
         for process in &self.processes {
             let problem = format!("{} is running already", process.name);
             ensure!(needs_supervisor(process)?, Misuse(problem));
+            let config = File::open(&process.config.folder)?;
+            // Some network file systems cannot lock a folder.
+            let _ = config.lock_shared();
+            locks.push(config);
         }
         thread::scope(|scope| {
             for process in &self.processes {
@@ -85,6 +102,17 @@ impl Site {
         });
         Ok(())
     }
+}
+
+/// Whether [`Site::run`] has the process, and would start it again unless it found an order.
+fn is_being_run(process: &Process) -> bool {
+    let is_locked = |config: File| matches!(config.try_lock(), Err(TryLockError::WouldBlock));
+    File::open(&process.config.folder).is_ok_and(is_locked)
+}
+
+/// False in a folder from which the process has never been started.
+fn may_obey(process: &Process) -> bool {
+    process.lock_path().exists() || is_being_run(process)
 }
 
 fn restart_until_stopped(process: &Process) {

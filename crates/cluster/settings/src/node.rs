@@ -131,6 +131,8 @@ pub enum Durability {
     Vouched,
 }
 
+/// A key that an earlier release lacks is not written at its default, since a host that is not upgraded
+/// yet would refuse its config.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -188,6 +190,7 @@ pub struct Limits {
     pub epoch_instructions: Option<u64>,
     /// A narrow query whose span has fewer instructions makes summaries, and has no scouts. No answer
     /// depends on it.
+    #[serde(skip_serializing_if = "is_default_for_scouts")]
     pub scout_from_instructions: u64,
     /// A narrow query whose summaries would take more, on all workers together, streams blocks instead.
     // Off by default, since a query does so by itself when they would not fit the disks. Set it to keep the room for
@@ -237,6 +240,40 @@ impl Default for Limits {
             generation: 0,
         }
     }
+}
+
+impl Limits {
+    pub fn check(&self) -> Result<(), &'static str> {
+        first_problem([
+            (self.cores_per_query > 0, "`limits.cores_per_query` must be at least 1"),
+            (self.epoch_instructions != Some(0), "`limits.epoch_instructions` is 0"),
+            (
+                self.kept_past_seconds != Some(0),
+                "`limits.kept_past_seconds` is 0; leave it out to keep everything",
+            ),
+            (
+                self.recording_retention_seconds != Some(0),
+                "`limits.recording_retention_seconds` is 0; leave it out to keep every recording",
+            ),
+            (
+                self.query_retention_seconds > 0,
+                "`limits.query_retention_seconds` is 0, which would delete every answer",
+            ),
+            (self.queries_kept > 0, "`limits.queries_kept` is 0, which would delete every answer"),
+            (
+                self.abandoned_upload_seconds > 0,
+                "`limits.abandoned_upload_seconds` is 0, which would delete every unfinished upload",
+            ),
+            (self.client_timeout_seconds > 0, "`limits.client_timeout_seconds` is 0"),
+            (self.stall_timeout_seconds > 1, "`limits.stall_timeout_seconds` is below 2"),
+            // A larger answer's index would not fit in one of etcd's requests.
+            (self.answer_size <= ByteSize::gb(100), "`limits.answer_size` is above 100 GB"),
+        ])
+    }
+}
+
+fn is_default_for_scouts(instructions: &u64) -> bool {
+    *instructions == Limits::default().scout_from_instructions
 }
 
 fn is_only_table(policies: &[Policy]) -> bool {
@@ -303,27 +340,23 @@ impl NodeSettings {
 
     fn check(&self) -> Result<(), &'static str> {
         self.store.check()?;
+        self.limits.check()?;
         let rules = [
             (!self.name.is_empty(), "`name` is empty"),
             (self.cores > 0, "`cores` must be at least 1"),
-            (self.limits.cores_per_query > 0, "`limits.cores_per_query` must be at least 1"),
-            (self.limits.epoch_instructions != Some(0), "`limits.epoch_instructions` is 0"),
-            (
-                self.limits.kept_past_seconds != Some(0),
-                "`limits.kept_past_seconds` is 0; leave it out to keep everything",
-            ),
-            (self.limits.client_timeout_seconds > 0, "`limits.client_timeout_seconds` is 0"),
-            (self.limits.stall_timeout_seconds > 1, "`limits.stall_timeout_seconds` is below 2"),
-            // A larger answer's index would not fit in one of etcd's requests.
-            (self.limits.answer_size <= ByteSize::gb(100), "`limits.answer_size` is above 100 GB"),
             (!self.etcd.endpoints.is_empty(), "`etcd.endpoints` lists no address"),
             (
                 blake3::Hash::from_hex(&self.administrator_token_hash).is_ok(),
                 "`administrator_token_hash` must be 64 hex digits",
             ),
         ];
-        rules.into_iter().try_for_each(|(holds, problem)| holds.then_some(()).ok_or(problem))
+        first_problem(rules)
     }
+}
+
+/// Each rule is whether it holds, and what to say if it does not.
+fn first_problem<const N: usize>(rules: [(bool, &'static str); N]) -> Result<(), &'static str> {
+    rules.into_iter().try_for_each(|(holds, problem)| holds.then_some(()).ok_or(problem))
 }
 
 /// Writes a size as a number of bytes, because the library's own form rounds it.

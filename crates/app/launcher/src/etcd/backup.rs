@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_etcd::checksum::{self, Integrity};
-use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, LOST_KEY, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, LOST_KEY, RESTORED_EARLY_KEY, Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 
 use super::client::Client;
@@ -49,6 +49,8 @@ struct Backup {
     format: u32,
     /// Tells this backup's unfinished restoration from another's.
     id: String,
+    /// The ID of the cluster. Releases up to 0.2.0 wrote none.
+    cluster: Option<String>,
     checksum: u32,
     /// Keys that were last written together are restored together, and in the order of those
     /// writes, by which queries expire.
@@ -71,7 +73,12 @@ pub(crate) enum OnLoss {
 }
 
 /// Returns the number of keys, which are all from one moment.
-pub(crate) fn back_up(client: &Client, on_loss: OnLoss, mut output: impl Write) -> Result<usize> {
+pub(crate) fn back_up(
+    client: &Client,
+    cluster_id: &str,
+    on_loss: OnLoss,
+    mut output: impl Write,
+) -> Result<usize> {
     let mut entries = client.on_cluster(move |etcd| async move {
         let entries = etcd.list_in_pages(EVERYTHING, KEYS_PER_PAGE).await?;
         match on_loss {
@@ -92,22 +99,39 @@ pub(crate) fn back_up(client: &Client, on_loss: OnLoss, mut output: impl Write) 
     let writes = entries.chunk_by(|one, other| one.mod_revision() == other.mod_revision());
     let writes = Vec::from_iter(writes.map(|write| write.iter().map(pair).collect()));
     let id = uuid::Uuid::new_v4().to_string();
-    let backup = Backup { format: FORMAT, id, checksum: checksum(&writes), writes };
+    let backup = Backup {
+        format: FORMAT,
+        id,
+        cluster: Some(cluster_id.into()),
+        checksum: checksum(&writes),
+        writes,
+    };
     serde_json::to_writer(&mut output, &backup)?;
     output.flush()?;
     Ok(entries.len())
 }
 
 /// Returns the number of keys. If it is cut short, running it again goes on where it stopped.
-pub(crate) fn restore(client: &Client, input: impl Read) -> Result<usize> {
+pub(crate) fn restore(client: &Client, cluster_id: &str, input: impl Read) -> Result<usize> {
     let not_whole = || Misuse("the input is not a whole backup".to_owned());
-    let Backup { format, id, checksum: stated, writes } =
+    let Backup { format, id, cluster, checksum: stated, writes } =
         serde_json::from_reader(input).with_context(not_whole)?;
     ensure!(format == FORMAT && stated == checksum(&writes), not_whole());
+    if let Some(other) = cluster.as_ref().filter(|named| *named != cluster_id) {
+        bail!(Misuse(format!("this is a backup of the cluster {other}, and not of {cluster_id}")));
+    }
     let writes = split_large(writes);
     let progress_key = format!("/contrail/launcher/restored/{id}");
+    let own_id = cluster_id.to_owned();
     client.on_cluster(|etcd| async move {
+        if etcd.get(&progress_key).await?.is_none() {
+            check_none_is_present(&etcd, &writes).await?;
+            if cluster.is_none() {
+                check_has_lost_data(&etcd, &own_id).await?;
+            }
+        }
         while restore_batch(&etcd, &progress_key, &writes).await? {}
+        note_restored(&etcd).await?;
         Ok(writes.iter().map(Vec::len).sum())
     })
 }
@@ -143,23 +167,40 @@ fn check_nothing_is_lost(entries: &[KeyValue]) -> Result<()> {
 async fn restore_batch(etcd: &Etcd, progress_key: &str, writes: &[Vec<Pair>]) -> Result<bool> {
     let progress = etcd.get(progress_key).await?;
     let done: usize = progress.as_ref().map_or(Ok(0), KeyValue::json)?;
-    match progress {
-        None => check_none_is_present(etcd, writes).await?,
-        Some(_) if done == writes.len() => return Ok(false),
-        Some(_) => {}
+    if done == writes.len() {
+        return Ok(false);
     }
     let batch = first_batch(writes.get(done..).context("etcd's note of progress is wrong")?);
     let mut changes = batch.iter().flatten().map(put_back).collect::<Result<Vec<_>>>()?;
     changes.push(TxnOp::put(progress_key, (done + batch.len()).to_string(), None));
     // Half a restoration must not be backed up.
-    changes.push(match done + batch.len() == writes.len() {
-        true => TxnOp::delete(LOST_KEY, None),
-        false => TxnOp::put(LOST_KEY, "", None),
-    });
+    changes.push(TxnOp::put(LOST_KEY, "", None));
     let revision = progress.as_ref().map_or(0, KeyValue::mod_revision);
     let is_next = Compare::mod_revision(progress_key, CompareOp::Equal, revision);
     etcd.txn(Txn::new().when([is_next]).and_then(changes)).await?;
     Ok(true)
+}
+
+/// Lets backups succeed again, even if the nodes are yet to notice the loss.
+async fn note_restored(etcd: &Etcd) -> Result<()> {
+    let found = TxnOp::delete(LOST_KEY, None);
+    let note = Txn::new()
+        .when([Compare::version(CATALOG_MARK, CompareOp::Equal, 0)])
+        .and_then([found.clone(), TxnOp::put(RESTORED_EARLY_KEY, "", None)])
+        .or_else([found]);
+    Ok(etcd.txn(note).await.map(drop)?)
+}
+
+/// A backup that names no cluster may be another's, whose tokens must not get into a sound etcd.
+async fn check_has_lost_data(etcd: &Etcd, cluster_id: &str) -> Result<()> {
+    ensure!(
+        etcd.get(LOST_KEY).await?.is_some() || etcd.get(CATALOG_MARK).await?.is_none(),
+        Misuse(format!(
+            "etcd has not lost its data, and this backup names no cluster; if you are sure that it is \
+             this one's, add \"cluster\":\"{cluster_id}\" to its JSON"
+        ))
+    );
+    Ok(())
 }
 
 /// Replaces nothing that was written since the loss.
@@ -234,6 +275,14 @@ mod tests {
     use super::*;
     use crate::testing::TestCluster;
 
+    fn back_up(client: &Client, on_loss: OnLoss, output: impl Write) -> Result<usize> {
+        super::back_up(client, "ours", on_loss, output)
+    }
+
+    fn restore(client: &Client, input: &[u8]) -> Result<usize> {
+        super::restore(client, "ours", input)
+    }
+
     fn list(client: &Client, prefix: &'static str) -> Vec<KeyValue> {
         client.on_cluster(move |etcd| async move { Ok(etcd.list(prefix).await?) }).unwrap()
     }
@@ -294,6 +343,28 @@ mod tests {
     }
 
     #[test]
+    fn another_clusters_backup_is_refused_and_a_nameless_one_needs_a_loss() {
+        let [old, new] = [(); 2].map(|()| TestCluster::etcd(0).unwrap());
+        old.etcd_put("/contrail/tokens/1", "token").unwrap();
+        let (client, mut file) = (new.etcd_client().unwrap(), Vec::new());
+        super::back_up(old.etcd_client().unwrap(), "theirs", OnLoss::Refuse, &mut file).unwrap();
+        assert!(restore(client, &file).unwrap_err().to_string().contains("the cluster theirs"));
+
+        let nameless = String::from_utf8(file).unwrap().replace(r#""cluster":"theirs","#, "");
+        new.etcd_put(CATALOG_MARK, "").unwrap();
+        let refusal = restore(client, nameless.as_bytes()).unwrap_err();
+        assert!(refusal.to_string().contains("names no cluster"));
+        assert_eq!(new.etcd_get("/contrail/tokens/1").unwrap(), None);
+        new.etcd_put(LOST_KEY, "").unwrap();
+        assert_eq!(restore(client, nameless.as_bytes()).unwrap(), 1);
+
+        // A node was late to notice the loss.
+        new.etcd_put(LOST_KEY, "").unwrap();
+        restore(client, nameless.as_bytes()).unwrap();
+        back_up(client, OnLoss::Refuse, Vec::new()).unwrap();
+    }
+
+    #[test]
     fn a_restoration_keeps_what_was_written_since_the_loss() {
         let [old, new] = [(); 2].map(|()| TestCluster::etcd(0).unwrap());
         let keys = ["/contrail/keys/repeated", "/contrail/links/run/data", TOKENS_VERSION];
@@ -332,7 +403,13 @@ mod tests {
         };
         let writes =
             vec![write("strays", 128, 0), write("answers", 3, 800_000), write("tokens", 1, 1)];
-        let backup = Backup { format: FORMAT, id: "1".into(), checksum: checksum(&writes), writes };
+        let backup = Backup {
+            format: FORMAT,
+            id: "1".into(),
+            cluster: None,
+            checksum: checksum(&writes),
+            writes,
+        };
         assert_eq!(restore(client, &serde_json::to_vec(&backup).unwrap()[..]).unwrap(), 132);
         let count = |prefix| list(client, prefix).len();
         let prefixes = ["/contrail/strays/", "/contrail/answers/", "/contrail/tokens/"];
