@@ -11,7 +11,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use contrail_etcd::{
-    Compare, CompareOp, GetOptions, KeyValue, LOST_KEY, RESTORED_EARLY_KEY, Txn, TxnOp,
+    Compare, CompareOp, GetOptions, KeyValue, LOSS_NOTED_KEY, LOST_KEY, Txn, TxnOp,
 };
 use object_store::{ObjectStoreExt, PutPayload};
 
@@ -163,7 +163,7 @@ impl Catalog {
             return self.declare_behind(&[]).await;
         }
         let mark = Mark::random();
-        let later_losses_count = vec![TxnOp::delete(RESTORED_EARLY_KEY, None)];
+        let later_losses_count = vec![TxnOp::delete(LOSS_NOTED_KEY, None)];
         self.change([], [mark.enter_as_newest(), later_losses_count].concat()).await?;
         self.store_mark(&mark).await.map(|()| mark)
     }
@@ -173,8 +173,8 @@ impl Catalog {
             "etcd has lost acknowledged writes; requests wait until the catalog is rebuilt"
         );
         let mark = Mark::random();
-        let note = [TxnOp::put(LOST_KEY, "", None)];
-        let loss = vec![TxnOp::txn(Txn::new().when([absent(RESTORED_EARLY_KEY)]).and_then(note))];
+        let note = [LOST_KEY, LOSS_NOTED_KEY].map(|key| TxnOp::put(key, "", None));
+        let loss = vec![TxnOp::txn(Txn::new().when([absent(LOSS_NOTED_KEY)]).and_then(note))];
         self.change([], [order_recovery(), mark.enter_as_newest(), loss].concat()).await?;
         self.store_mark(&mark).await?;
         for marks in missing.chunks(OPERATIONS_AT_ONCE) {

@@ -8,9 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use contrail_etcd::{
-    Compare, CompareOp, DeleteOptions, KeyValue, Lease, RESTORED_EARLY_KEY, TxnOp,
-};
+use contrail_etcd::{Compare, CompareOp, DeleteOptions, KeyValue, LOSS_NOTED_KEY, Lease, TxnOp};
 use futures::future::try_join_all;
 use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
@@ -208,7 +206,7 @@ impl Catalog {
         if job.is_recovery {
             sleep(CACHES_EXPIRE_AFTER).await;
         }
-        let later_losses_count = vec![TxnOp::delete(RESTORED_EARLY_KEY, None)];
+        let later_losses_count = vec![TxnOp::delete(LOSS_NOTED_KEY, None)];
         if self.save_job(job, |job| job.progress.is_running = false, later_losses_count).await? {
             tracing::info!(folders = job.progress.folders_total, "rebuilt the catalog");
         }

@@ -38,8 +38,9 @@ pub use response::{GetResponse, KeyValue, TxnResponse, reads};
 pub const MEMBERS_PREFIX: &str = "/contrail/members/";
 /// A node writes this on finding that etcd has lost data. No backup is made while it exists.
 pub const LOST_KEY: &str = "/contrail/lost";
-/// A backup was restored before any node had noticed the loss. It goes when the rebuild has ended.
-pub const RESTORED_EARLY_KEY: &str = "/contrail/catalog/restored-early";
+/// From when a node or a restore has dealt with a loss until the rebuild ends. A node that notices the
+/// same loss later does not write [`LOST_KEY`] again.
+pub const LOSS_NOTED_KEY: &str = "/contrail/catalog/loss-noted";
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_secs(6);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use contrail_api::ErrorCode;
+use contrail_api::{ClaimChoice, ErrorCode};
 use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
+use object_store::memory::InMemory;
 
 use crate::access::connect_to_etcd;
 use crate::api::code;
@@ -137,5 +138,58 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
         let response = http.get(&url).bearer_auth(&tokens[1].secret).send().await.unwrap();
         assert_eq!(response.status(), reqwest::StatusCode::SERVICE_UNAVAILABLE);
         response.bytes().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
+    const OWNER: &str = "Ann+o'Neil@example.com";
+    let site = Site::start(1).await;
+    let (etcd, copy) = (connect_to_etcd(&site).await, InMemory::new());
+    let run = site.record_echo(1).await.parse().unwrap();
+    site.client.download(run, &copy, &|_, _| ()).await.unwrap();
+    site.client.delete_recording(run).await.unwrap();
+    let client_of = async |user: &str| site.through_as(0, &site.token_for(user).await.secret);
+    let (owner, removed, leaver) =
+        (client_of(OWNER).await, client_of("removed").await, client_of("leaver").await);
+    owner.upload(&copy, "hers", &|_, _| ()).await.unwrap();
+    for readers in [&["user:leaver".into(), "user:removed".into()][..], &["user:leaver".into()]] {
+        owner.set_readers(run, &ClaimChoice::default(), readers).await.unwrap();
+    }
+    let folder = site.cluster.client_file().parent().unwrap().display().to_string();
+    let operate = async |action: &str, input: &str| {
+        site.ok(&format!("cluster {action} --dir {folder}"), input).await
+    };
+    let mut backup = operate("backup", "").await;
+    revoke(&site, &leaver.session().await.unwrap().id).await;
+
+    for steps in [
+        "restart rebuild restore",
+        "restart restore rebuild",
+        "rebuild restart restore",
+        "rebuild restore restart",
+        "restore rebuild restart",
+        "stop pause restore restart resume rebuild",
+    ] {
+        Snapshot::default().restore(&etcd).await;
+        for step in steps.split(' ') {
+            match step {
+                "stop" => site.on(&["node-0"], TestCluster::kill),
+                "restart" => {
+                    site.on(&["node-0"], |it, name| it.kill(name).and(it.begin_start(name)))
+                }
+                "pause" => site.on(GATEWAYS, TestCluster::pause),
+                "resume" => site.on(GATEWAYS, TestCluster::resume),
+                "restore" => drop(operate("restore", &backup).await),
+                _ => {
+                    site.client.rebuild_catalog(|_| ()).await.unwrap();
+                    client_of(&OWNER.to_lowercase()).await.recording(run).await.unwrap();
+                }
+            }
+        }
+        owner.recording(run).await.unwrap();
+        assert_eq!(code(removed.recording(run).await), ErrorCode::Forbidden, "{steps}");
+        assert_eq!(code(leaver.recording(run).await), ErrorCode::Unauthenticated, "{steps}");
+        backup = operate("backup", "").await;
     }
 }

@@ -9,7 +9,7 @@ use std::io::{Read, Write};
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_etcd::checksum::{self, Integrity};
-use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, LOST_KEY, RESTORED_EARLY_KEY, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, LOSS_NOTED_KEY, LOST_KEY, Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 
 use super::client::Client;
@@ -186,7 +186,7 @@ async fn note_restored(etcd: &Etcd) -> Result<()> {
     let found = TxnOp::delete(LOST_KEY, None);
     let note = Txn::new()
         .when([Compare::version(CATALOG_MARK, CompareOp::Equal, 0)])
-        .and_then([found.clone(), TxnOp::put(RESTORED_EARLY_KEY, "", None)])
+        .and_then([found.clone(), TxnOp::put(LOSS_NOTED_KEY, "", None)])
         .or_else([found]);
     Ok(etcd.txn(note).await.map(drop)?)
 }
