@@ -1,0 +1,11 @@
+# Y10. After an early `restore`, every backup failed
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** `restore` ran before the nodes had started. Backups then asked for a restore, which did nothing.
+
+**Cause.** The nodes noted the loss after the restore had cleared that note, and a repeated restore returned before clearing it.
+
+**Fix.** A loss is noted once: a second key, which lasts until the rebuild ends, says that a node or a restore has dealt with it. A repeated restore clears the note too.
+
+**Tests.** `nobody_gains_or_loses_access_in_any_order_of_a_restores_steps`, which makes a backup after each order.
