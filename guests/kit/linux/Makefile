@@ -90,7 +90,8 @@ kernel: $(KERNEL_OBJECTS)
 
 # libc++, with what it needs for exceptions
 
-EDITED_HEADERS := out/locale out/__charconv/from_chars_integral.h
+EDITED_HEADERS := out/locale out/__charconv/from_chars_integral.h \
+	out/__format/formatter_floating_point.h out/__format/formatter_integral.h
 CXX_OBJECTS := $(call objects,charconv.cpp \
 	$(filter-out %/charconv.cpp %/new.cpp %/cxa_noexception.cpp %/int128_builtins.cpp, \
 	$(sort $(wildcard $(addsuffix /*.cpp,$(addprefix lib/libcxx/src,/. /filesystem /ryu) \

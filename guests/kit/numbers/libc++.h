@@ -1,5 +1,6 @@
 /* Keeps the taint of numbers that libc++ parses and prints (see mark.h). Its streams find each
- * digit by a search, and <charconv> makes zeros out of constants. libc++.sed puts these to use. */
+ * digit by a search, and <charconv> and <format> make some text out of constants. libc++.sed puts
+ * these to use. */
 #pragma once
 
 #include <stddef.h>
@@ -22,14 +23,18 @@ class appended_text {
     uint32_t mark_;
 };
 
+template <typename Number> uint32_t mark_of_number(Number number) {
+    uint32_t words[(sizeof number + 3) / 4] = {}, mark = 0;
+    __builtin_memcpy(words, &number, sizeof number);
+    for (size_t i = 0; i < sizeof words / 4; i++) mark |= mark_of(words[i]);
+    return mark;
+}
+
 /* `printed_text(first, number) << to_chars(first, ...)` marks the text, and gives that result. */
 class printed_text {
   public:
-    template <typename Number> printed_text(char *start, Number number) : start_(start), mark_(0) {
-        uint32_t words[sizeof number / 4];
-        __builtin_memcpy(words, &number, sizeof number);
-        for (size_t i = 0; i < sizeof number / 4; i++) mark_ |= mark_of(words[i]);
-    }
+    template <typename Number>
+    printed_text(char *start, Number number) : start_(start), mark_(mark_of_number(number)) {}
 
     template <typename Result> Result operator<<(Result result) const {
         apply_mark(start_, result.ptr - start_, mark_);

@@ -32,6 +32,7 @@ int main() {
         std::string streamed = (std::ostringstream() << number).str();
         std::erase(streamed, '.');
         SEND(streamed);
-        SEND(std::format("{:.2f}", std::isfinite(number) ? std::abs(number) : double(number < 0)));
+        SEND(std::format("{:.2f}", number));
+        SEND(std::format("{}", -int(*first)).front());
     }
 }

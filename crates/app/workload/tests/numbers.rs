@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
 use contrail_machine::{Address, Channel, End, Event, Observer, Time};
 use contrail_query::Query;
 use contrail_recording::{Message, TrafficWriter};
-use contrail_testkit::Guest;
+use contrail_testkit::{Guest, open_bug};
 
 const HERE: &str = env!("CARGO_MANIFEST_DIR");
 const NUMBERS: [&str; 9] =
@@ -85,6 +85,22 @@ fn numbers_keep_their_sources_in_a_guest_made_by_build() {
 #[test]
 fn numbers_keep_their_sources_in_a_guest_made_by_cc() {
     check("cc");
+}
+
+#[test]
+fn a_zero_keeps_its_sources_in_a_program_that_prints_it_with_its_own_code() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = "#include <contrail.h>
+        int main(void) {
+            for (char text[64]; contrail_recv(text, 64).length; contrail_recv(text, 64)) {
+                volatile char digit = '0';
+                if (*text != '0') digit = *text;
+                contrail_send((char *)&digit, 1, 11);
+            }
+        }";
+    fs::write(folder.path().join("main.c"), source).unwrap();
+    let elf = build("build", &[folder.path().join("main.c")]);
+    open_bug("K16", "operand 1, line 1", || _ = check_sources(elf));
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn check_alone(source: &str, expected: &[&str]) {
     check(source, |service| service.hear(expected.len()), expected);
 }
 
-fn reset(socket: TcpStream) {
+pub(crate) fn reset(socket: TcpStream) {
     rustix::net::sockopt::set_socket_linger(socket, Some(Duration::ZERO)).unwrap();
 }
 

@@ -9,6 +9,7 @@ use std::{
 use serde_json::Value;
 
 use crate::{
+    as_on_linux::reset,
     harness::Folder,
     live::{Recorder, only_event},
     programs::{built_by, sources_of},
@@ -125,13 +126,19 @@ fn nginx_serves_files_and_proxies_and_a_header_is_traced_to_its_line() {
     );
     let (files, proxy) = (recorder.address, recorder.next_address());
     let pricer = thread::spawn(move || {
-        let mut socket = upstream.accept().unwrap().0;
-        assert!(BufReader::new(&socket).lines().any(|line| line.unwrap().is_empty()));
-        socket.write_all(b"HTTP/1.0 200 OK\r\n\r\nprice 4711").unwrap();
+        let answer = |body: &str| {
+            let mut socket = upstream.accept().unwrap().0;
+            assert!(BufReader::new(&socket).lines().any(|line| line.unwrap().is_empty()));
+            socket.write_all(format!("HTTP/1.0 200 OK\r\n\r\n{body}").as_bytes()).unwrap();
+            socket
+        };
+        drop(answer("price 4711"));
+        reset(answer("half a pri"));
     });
     let curl = "curl --silent --show-error --fail --noproxy '*'";
     folder.ok(&format!("{curl} http://{files}/long.txt | cmp - site/long.txt"));
     assert_eq!(folder.ok(&format!("{curl} http://{proxy}/quote")), "price 4711");
+    assert!(!folder.run(&format!("{curl} http://{proxy}/quote")).status.success());
     pricer.join().unwrap();
     finish(recorder, &folder);
 
