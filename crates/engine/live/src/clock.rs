@@ -1,30 +1,57 @@
 //! The host's two clocks. The wall clock can be set, and the steady one cannot.
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use contrail_machine::Time;
+use rustix::time::{ClockId, clock_gettime};
 
 /// A smaller change of the wall clock's lead is not told.
 const LEAST_STEP_NANOSECONDS: i64 = 1_000_000;
+const SECOND: i64 = 1_000_000_000;
+/// Events follow a step of the wall clock once it has lasted as long as it is large, or this long.
+const LONGEST_DOUBT: i64 = 60 * SECOND;
 
 #[derive(Debug)]
 pub(crate) struct Clock {
     started_at: Instant,
     wall_at_start: Time,
-    latest: Time,
+    events: EventClock,
+    warn: fn(&str),
     /// By how many nanoseconds the guest takes the wall clock to be ahead of the steady one.
     lead: i64,
 }
 
+/// The times of events must never decrease. So if they followed a wall clock that is a day ahead for
+/// a moment, they would be wrong for a day. All its numbers are nanoseconds.
+#[derive(Debug, Default)]
+struct EventClock {
+    /// The wall clock's time less the host's uptime, as far as it is believed.
+    boot_time: Option<i64>,
+    /// The uptime since which the wall clock has said otherwise.
+    doubted_since: Option<i64>,
+    latest: i64,
+}
+
 impl Clock {
-    pub(crate) fn start() -> Clock {
-        Clock { wall_at_start: wall(), started_at: Instant::now(), latest: Time(0), lead: 0 }
+    pub(crate) fn start(warn: fn(&str)) -> Clock {
+        let events = EventClock::default();
+        Clock { wall_at_start: wall(), started_at: Instant::now(), events, warn, lead: 0 }
     }
 
-    /// The time of events. It is the wall clock's, but stands still if that is set back.
+    /// It follows the wall clock, but stands still if that is set back.
     pub(crate) fn event_time(&mut self) -> Time {
-        self.latest = self.latest.max(wall());
-        self.latest
+        let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+        if let Some(step) = self.events.advance(uptime.as_nanos() as i64, wall().0 as i64) {
+            let seconds = (step / SECOND).abs();
+            (self.warn)(&match step < 0 {
+                true => format!(
+                    "the host's clock was set back by {seconds} s, so events keep one wrong time \
+                     for that long, unless the service is started again"
+                ),
+                false => format!("the host's clock was set forward by {seconds} s"),
+            });
+        }
+        Time(self.events.latest as u64)
     }
 
     /// The wall clock's time at the start, and what has passed since.
@@ -44,6 +71,23 @@ impl Clock {
     }
 }
 
+impl EventClock {
+    /// Gives the size of a step that is believed from now on.
+    fn advance(&mut self, uptime: i64, wall: i64) -> Option<i64> {
+        let boot_time = self.boot_time.get_or_insert(wall - uptime);
+        let step = wall - uptime - *boot_time;
+        let is_large = step.abs() > SECOND;
+        let lasted = uptime - *self.doubted_since.get_or_insert(uptime);
+        let is_believed = !is_large || lasted >= step.abs().min(LONGEST_DOUBT);
+        if is_believed {
+            *boot_time += step;
+            self.doubted_since = None;
+        }
+        self.latest = self.latest.max(*boot_time + uptime);
+        (is_large && is_believed).then_some(step)
+    }
+}
+
 fn wall() -> Time {
     Time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64)
 }
@@ -52,11 +96,40 @@ fn wall() -> Time {
 mod tests {
     use super::*;
 
+    /// The times of events at these uptimes and times of the wall clock, all in seconds.
+    fn event_times<const COUNT: usize>(readings: [(i64, i64); COUNT]) -> [i64; COUNT] {
+        let mut clock = EventClock::default();
+        readings.map(|(uptime, wall)| {
+            clock.advance(uptime * SECOND, wall * SECOND);
+            clock.latest / SECOND
+        })
+    }
+
+    #[test]
+    fn events_ignore_a_wall_clock_that_is_wrong_for_a_moment() {
+        let readings = [(0, 1000), (1, 90_001), (2, 1002), (70, 70), (71, 1071)];
+        assert_eq!(event_times(readings), [1000, 1001, 1002, 1070, 1071]);
+    }
+
+    #[test]
+    fn events_follow_a_step_forward_that_lasts() {
+        assert_eq!(event_times([(0, 1000), (1, 90_001), (61, 90_061)]), [1000, 1001, 90_061]);
+        assert_eq!(event_times([(0, 1000), (1, 1006), (6, 1011)]), [1000, 1001, 1011]);
+    }
+
+    #[test]
+    fn events_follow_a_step_back_that_lasts() {
+        contrail_testkit::open_bug("D1", "the time is wrong", || {
+            let [.., last] = event_times([(0, 90_000), (1, 1001), (100, 1100)]);
+            assert_eq!(last, 1100, "the time is wrong");
+        });
+    }
+
     #[test]
     fn a_step_of_the_wall_clock_is_told_as_its_lead() {
-        const HOUR: i64 = 3600 * 1_000_000_000;
+        const HOUR: i64 = 3600 * SECOND;
         for hours in [1, -1] {
-            let mut clock = Clock::start();
+            let mut clock = Clock::start(|_| {});
             clock.wall_at_start.0 = clock.wall_at_start.0.saturating_add_signed(-hours * HOUR);
             let lead = clock.take_step().unwrap();
             assert_eq!((lead + HOUR / 2).div_euclid(HOUR), hours);

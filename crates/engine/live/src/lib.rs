@@ -118,7 +118,7 @@ impl Bridge {
             inbox: Inbox::default(),
             deadline: None,
             alarm: None,
-            clock: Clock::start(),
+            clock: Clock::start(warn),
             last_output: VecDeque::new(),
             warn,
             warnings: HashSet::new(),
@@ -129,7 +129,9 @@ impl Bridge {
     }
 
     fn guest_clock(&mut self) -> Time {
-        self.steady_time().unwrap_or_else(|| self.clock.event_time())
+        // Read even if it is not needed, so that it knows how long a step has lasted.
+        let event_time = self.clock.event_time();
+        self.steady_time().unwrap_or(event_time)
     }
 
     /// `None` until the recorder is told to stop.
