@@ -337,7 +337,7 @@ fn check_installed(role: Role) -> Result<()> {
     let needed: &[&str] = match role {
         Role::Etcd => &["etcd"],
         Role::Monitor => &["ceph-mon", "ceph-kvstore-tool", "monmaptool", "radosgw-admin"],
-        Role::Storage => &["ceph-osd"],
+        Role::Storage => &["ceph-osd", "crushtool"],
         Role::Gateway => &["radosgw"],
         Role::Node => &[],
     };

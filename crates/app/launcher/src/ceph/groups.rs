@@ -1,7 +1,8 @@
 //! Checks on every placement group. A manager would know at once, but needs Python. Without one,
 //! each group must be asked, which also means that only living daemons answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -31,17 +32,43 @@ pub(super) struct Group {
 #[derive(Debug, Default, Deserialize)]
 struct Info {
     stats: Statistics,
+    history: Past,
+}
+
+#[derive(Debug, Default, Deserialize)]
+struct Past {
+    last_deep_scrub_stamp: String,
 }
 
 #[derive(Debug, Default, Deserialize)]
 struct Statistics {
     /// The daemons that lack no object. Ceph leaves it empty while the group is clean.
     avail_no_missing: Vec<String>,
+    stat_sum: Sums,
+}
+
+#[derive(Debug, Default, Deserialize)]
+struct Sums {
+    num_objects: i64,
 }
 
 impl Group {
     pub(super) fn is(&self, state: &str) -> bool {
         self.state.split('+').any(|each| each == state)
+    }
+
+    /// When all its copies were last read, in a form that sorts by time.
+    pub(super) fn scrubbed_at(&self) -> &str {
+        &self.info.history.last_deep_scrub_stamp
+    }
+
+    pub(super) fn has_objects_on(&self, daemon: i32) -> bool {
+        self.acting.contains(&daemon) && self.info.stats.stat_sum.num_objects != 0
+    }
+
+    /// Whether a scrub has found damage that is not mended yet.
+    pub(super) fn is_damaged(&self) -> bool {
+        self.is("inconsistent")
     }
 
     pub(super) fn has_unfound(&self) -> bool {
@@ -63,9 +90,15 @@ impl Group {
     }
 }
 
-/// Succeeds if every object has all its copies, each in its final place.
+/// Succeeds if every object has all its copies, each in its final place, and none is known to be bad.
 pub(super) fn check_all_copies(session: &Session) -> Result<()> {
-    let is_whole = |group: &Group| group.is("active") && group.is("clean") && !group.is("remapped");
+    let is_whole = |group: &Group| {
+        group.is("active")
+            && group.is("clean")
+            && !group.is("remapped")
+            && !group.is_damaged()
+            && !group.has_unfound()
+    };
     check(session, &Map::read(session)?, "not all copies are in place", is_whole)
 }
 
@@ -103,8 +136,22 @@ pub(super) fn check(
     })
 }
 
+/// What the `call` finds, by the names of the groups for which it finds something.
+pub(super) fn gather<T: Send>(
+    map: &Map,
+    call: impl Fn(&str) -> Result<Option<T>> + Sync,
+) -> Result<BTreeMap<String, T>> {
+    let found = Mutex::new(BTreeMap::new());
+    for_each(map, |name| {
+        let entry = call(name)?.map(|it| (name.to_owned(), it));
+        found.lock().expect("no holder panics").extend(entry);
+        Ok(())
+    })?;
+    Ok(found.into_inner().expect("no holder panics"))
+}
+
 /// Makes the `call` with the name of each group, until one fails.
-pub(super) fn for_each(map: &Map, call: impl Fn(&str) -> Result<()> + Sync) -> Result<()> {
+fn for_each(map: &Map, call: impl Fn(&str) -> Result<()> + Sync) -> Result<()> {
     let names = Vec::from_iter(
         map.pools
             .iter()

@@ -81,6 +81,8 @@ pub(super) struct Tree {
 
 #[derive(Debug, Deserialize)]
 struct TreeNode {
+    /// Only a daemon has one. It begins as the size of its store.
+    crush_weight: Option<f64>,
     name: String,
     #[serde(default)]
     children: Vec<i32>,
@@ -154,6 +156,11 @@ impl Tree {
 
     pub(super) fn daemons_of(&self, host: &str) -> &[i32] {
         self.nodes.iter().find(|node| node.name == host).map_or(&[], |node| &node.children)
+    }
+
+    /// By the names of the daemons that have a place.
+    pub(super) fn weights(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.nodes.iter().filter_map(|node| Some((&node.name[..], node.crush_weight?)))
     }
 
     pub(super) fn host_of(&self, daemon: i32) -> Option<&str> {

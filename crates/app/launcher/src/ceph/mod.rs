@@ -18,11 +18,13 @@ mod news;
 mod outlines;
 mod pace;
 mod pause;
+mod placement;
 mod plan;
 mod pools;
 mod rados;
 mod referee;
 mod reserve;
+mod scrubbing;
 mod self_check;
 mod sidelines;
 mod space;
@@ -139,6 +141,8 @@ impl Setup {
     fn daemon_with_socket(&self, name: &str, socket: &str) -> Command {
         let mut command = self.program(name);
         command.args(["--foreground", "--admin-socket", socket]);
+        // Times that different hosts have written are compared as text.
+        command.env("TZ", "UTC");
         command
     }
 

@@ -97,6 +97,11 @@ enum Addressee {
     Daemon(c_int),
 }
 
+pub(super) struct Answer {
+    pub output: Vec<u8>,
+    pub remark: String,
+}
+
 /// The daemons that serve a placement group, its leader first.
 #[derive(serde::Deserialize)]
 struct Place {
@@ -135,6 +140,11 @@ impl Session {
         self.send(Addressee::Monitors, request, input, CALL_LIMIT)
     }
 
+    /// The same, for input and output that need not be text.
+    pub(super) fn exchange(&self, request: &Value, input: &[u8]) -> Result<Answer> {
+        self.send_bytes(Addressee::Monitors, request, input, CALL_LIMIT)
+    }
+
     /// Asks the daemon that leads a placement group about it.
     pub(super) fn query_group<T: DeserializeOwned>(&self, group: &str) -> Result<T> {
         let answer = self.command_group(group, json!({ "prefix": "query", "format": "json" }))?;
@@ -170,6 +180,17 @@ impl Session {
     }
 
     fn send(&self, to: Addressee, request: &Value, input: &str, limit: Duration) -> Result<String> {
+        let Answer { output, remark } = self.send_bytes(to, request, input.as_bytes(), limit)?;
+        Ok(if output.is_empty() { remark } else { String::from_utf8_lossy(&output).into_owned() })
+    }
+
+    fn send_bytes(
+        &self,
+        to: Addressee,
+        request: &Value,
+        input: &[u8],
+        limit: Duration,
+    ) -> Result<Answer> {
         let connection = self.connection()?;
         let (request, input) = (request.clone(), input.to_owned());
         bounded(limit, move || connection.send(&to, &request, &input))
@@ -310,7 +331,7 @@ impl Connection {
         check(unsafe { (self.calls.fetch_maps)(self.handle) })
     }
 
-    fn send(&self, to: &Addressee, request: &Value, input: &str) -> Result<String> {
+    fn send(&self, to: &Addressee, request: &Value, input: &[u8]) -> Result<Answer> {
         let text = CString::new(request.to_string())?;
         let (handle, words, input, size) =
             (self.handle, &text.as_ptr(), input.as_ptr().cast(), input.len());
@@ -330,17 +351,17 @@ impl Connection {
             };
             let take = |(start, length): (*mut c_char, usize)| {
                 if start.is_null() {
-                    return String::new();
+                    return Vec::new();
                 }
-                let bytes = std::slice::from_raw_parts(start.cast(), length);
-                let copy = String::from_utf8_lossy(bytes).into_owned();
+                let copy = std::slice::from_raw_parts(start.cast::<u8>(), length).to_vec();
                 (self.calls.free)(start);
                 copy
             };
             (code, [output, remark].map(take))
         };
+        let remark = String::from_utf8_lossy(&remark).into_owned();
         check(code).with_context(|| format!("{} failed: {remark}", request["prefix"]))?;
-        Ok(if output.is_empty() { remark } else { output })
+        Ok(Answer { output, remark })
     }
 }
 

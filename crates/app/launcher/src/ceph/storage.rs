@@ -16,10 +16,11 @@ use super::announcements::{self, Standing};
 use super::applicant::{Applicant, Phase};
 use super::crowd::Crowd;
 use super::map::{Map, Tree};
+use super::scrubbing::Scrubbing;
 use super::stores::{self, Identity, Store};
 use super::{
-    ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, groups, history, newcomers, news, self_check,
-    space,
+    ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, groups, history, newcomers, news, placement,
+    self_check, space,
 };
 use crate::process::State;
 use crate::supervisor::{Crashed, Daemon, Ended, Helper, Stopped, Supervisor};
@@ -34,6 +35,7 @@ const REPLACEMENT_PATIENCE: Duration = Duration::from_secs(30);
 const CHECK_PERIOD: Duration = Duration::from_millis(300);
 const WAITING_CHECK_PERIOD: Duration = Duration::from_secs(1);
 const FILLING: &str = "filling: some objects may still lack a copy";
+const SCRUBBING: &str = "checking its copies for damage";
 const SIDELINED: &str = "slower than its peers: the store does without it until it is well";
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
 /// Stores that were set aside are offered once objects have lacked those copies for this long.
@@ -56,6 +58,8 @@ struct Filling {
     /// Since when the stores that were set aside may have been needed.
     needed_since: Instant,
     next_check: Instant,
+    /// Whether the placement has been fitted to this daemon's weight.
+    is_placed: bool,
     set_aside: Option<Vec<(Helper, Applicant)>>,
 }
 
@@ -71,8 +75,9 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
         let _checking = self_check::begin(setup, store.identity.id);
         match storage.join(&mut started) {
             Ok(()) => {
+                let scrubbing = (!store.is_untried()).then(|| Scrubbing::new(store.identity.id));
                 store.mark_as_tried();
-                let Err(reason) = storage.serve(started);
+                let Err(reason) = storage.serve(started, scrubbing);
                 if !reason.downcast_ref().is_some_and(Crashed::has_aborted) {
                     return Err(reason);
                 }
@@ -203,17 +208,17 @@ impl<'a> Storage<'a> {
         }
     }
 
-    fn serve(&self, started: Started<'_>) -> Ended {
+    fn serve(&self, started: Started<'_>, scrubbing: Option<Scrubbing>) -> Ended {
         std::thread::scope(|scope| {
             let (_running, ended) = mpsc::channel();
             scope.spawn(move || space::report(self.setup, &ended));
-            self.attend(started)
+            self.attend(started, scrubbing)
         })
     }
 
     /// Reports the daemon as ready, and as filling until every object has had all its copies. If it
     /// is marked down, it must be admitted anew.
-    fn attend(&self, mut started: Started<'_>) -> Ended {
+    fn attend(&self, mut started: Started<'_>, mut scrubbing: Option<Scrubbing>) -> Ended {
         let mut filling = Some(Filling::new());
         let mut phase = Ok(Phase::Serving);
         loop {
@@ -224,6 +229,9 @@ impl<'a> Storage<'a> {
                     filling = Some(Filling::new());
                 }
                 (Ok(Phase::Serving), Some(_)) => self.supervisor.report(State::Ready, FILLING),
+                (Ok(Phase::Serving), None) if scrubbing.is_some() => {
+                    self.supervisor.report(State::Ready, SCRUBBING)
+                }
                 (Ok(Phase::Serving), None) => self.supervisor.report(State::Ready, ""),
                 (Ok(Phase::Joining) | Err(_), _) => {}
             }
@@ -232,6 +240,9 @@ impl<'a> Storage<'a> {
             started.daemon.check()?;
             if let Ok(Phase::Serving) = phase {
                 filling.take_if(|filling| self.is_filled(filling, &mut started.admission));
+                // A step that fails is taken again.
+                let is_done = |it: &mut Scrubbing| it.step(|| self.connect()).unwrap_or(false);
+                scrubbing.take_if(|scrubbing| filling.is_none() && is_done(scrubbing));
             }
         }
     }
@@ -246,6 +257,14 @@ impl<'a> Storage<'a> {
         }
         let crowd = Crowd(self.setup.storage_hosts());
         let check = |session| {
+            if !filling.is_placed {
+                let note = |error: &_| {
+                    self.supervisor.note(&format!("cannot fit the placement: {error:#}"))
+                };
+                placement::fit_to_weights(self.supervisor, self.setup, &session)
+                    .inspect_err(note)?;
+                filling.is_placed = true;
+            }
             if crowd.draws_the_lot() {
                 history::settle(&session)?;
                 return history::check_whole(&session).map(|()| true);
@@ -300,6 +319,7 @@ impl Filling {
         Filling {
             needed_since: Instant::now(),
             next_check: Instant::now() + FILL_CHECK_PERIOD,
+            is_placed: false,
             set_aside: None,
         }
     }

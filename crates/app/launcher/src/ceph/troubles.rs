@@ -4,8 +4,7 @@
 //! acknowledged, and be on disks that are away or fail their reads for a while. So the search is
 //! repeated, and unless a write is [proven to be cut](super::cut_writes), only an operator gives it up.
 
-use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -14,7 +13,7 @@ use serde_json::json;
 use super::groups::{self, Group};
 use super::map::Map;
 use super::rados::if_found;
-use super::{Session, cut_writes};
+use super::{Session, cut_writes, scrubbing};
 use crate::supervisor::Supervisor;
 
 /// Every group is asked this often whether it is in trouble. A failed read changes no map.
@@ -32,19 +31,26 @@ const ADVICE: &str =
 pub(super) struct Troubles {
     /// For each group in trouble, how many looks in a row have found it so.
     looks: BTreeMap<String, u32>,
+    /// The groups whose daemons have met anew since their objects became unfound.
+    searched_again: BTreeSet<String>,
     next_look: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Trouble {
     Unfound,
+    Damaged,
     /// No running daemon holds the group, or none that is sure to have its last writes.
     Lost,
 }
 
 impl Troubles {
     pub(super) fn new() -> Troubles {
-        Troubles { looks: BTreeMap::new(), next_look: Instant::now() + LOOK_PERIOD }
+        Troubles {
+            looks: BTreeMap::new(),
+            searched_again: BTreeSet::new(),
+            next_look: Instant::now() + LOOK_PERIOD,
+        }
     }
 
     pub(super) fn step(
@@ -58,35 +64,35 @@ impl Troubles {
         }
         let groups: u32 = map.pools.iter().map(|pool| pool.pg_num).sum();
         self.next_look = Instant::now() + LOOK_PERIOD.max(LOOK_SPACING * groups);
-        let found = find(session, map)?;
+        let found = groups::gather(map, |name| {
+            Ok(Trouble::of(if_found(session.query_group(name))?.as_ref()))
+        })?;
+        self.searched_again.retain(|name| found.get(name) == Some(&Trouble::Unfound));
         let count = |name: &String| (name.clone(), self.looks.get(name).unwrap_or(&0) + 1);
         self.looks = found.keys().map(count).collect();
         supervisor.set_alarm(alarm(found.iter().filter(|(name, _)| self.looks[*name] > 1)));
-        for (name, _) in found.iter().filter(|(_, trouble)| **trouble == Trouble::Unfound) {
+        for (name, trouble) in &found {
             supervisor.check_not_stopped()?;
             let looks = self.looks[name];
-            if looks > 1 && cut_writes::take_back(session, map, name)? {
-                supervisor.note(&format!("took back writes to {name} that were cut short"));
-            } else if looks.is_power_of_two() || looks.is_multiple_of(LOOKS_PER_SEARCH_MAX) {
+            let is_due = looks.is_power_of_two() || looks.is_multiple_of(LOOKS_PER_SEARCH_MAX);
+            match trouble {
+                Trouble::Unfound
+                    if self.searched_again.contains(name)
+                        && cut_writes::take_back(session, map, name)? =>
+                {
+                    supervisor.note(&format!("took back writes to {name} that were cut short"));
+                }
                 // Ceph does not read a copy again that has failed once, until the daemons meet anew.
-                let request = json!({ "prefix": "pg repeer", "pgid": name });
-                session
-                    .command(&request, "")
-                    .inspect_err(|_| self.looks.retain(|_, it| *it > 1))?;
+                Trouble::Unfound if is_due => {
+                    session.command(&json!({ "prefix": "pg repeer", "pgid": name }), "")?;
+                    self.searched_again.insert(name.clone());
+                }
+                Trouble::Damaged if is_due => scrubbing::make_due(session, name)?,
+                Trouble::Unfound | Trouble::Damaged | Trouble::Lost => {}
             }
         }
         Ok(())
     }
-}
-
-fn find(session: &Session, map: &Map) -> Result<BTreeMap<String, Trouble>> {
-    let found = Mutex::new(BTreeMap::new());
-    groups::for_each(map, |name| {
-        let trouble = Trouble::of(if_found(session.query_group(name))?.as_ref());
-        found.lock().expect("no holder panics").extend(trouble.map(|it| (name.to_owned(), it)));
-        Ok(())
-    })?;
-    Ok(found.into_inner().expect("no holder panics"))
 }
 
 fn alarm<'a>(troubles: impl Iterator<Item = (&'a String, &'a Trouble)>) -> Option<String> {
@@ -107,6 +113,7 @@ impl Trouble {
             None => Some(Trouble::Lost),
             Some(group) if group.is("down") || group.is("incomplete") => Some(Trouble::Lost),
             Some(group) if group.has_unfound() => Some(Trouble::Unfound),
+            Some(group) if group.is_damaged() => Some(Trouble::Damaged),
             Some(_) => None,
         }
     }
@@ -114,6 +121,7 @@ impl Trouble {
     fn describe(self) -> &'static str {
         match self {
             Trouble::Unfound => "objects are unfound in the placement groups",
+            Trouble::Damaged => "Ceph cannot mend damaged copies in the placement groups",
             Trouble::Lost => "no running daemon is sure to hold the placement groups",
         }
     }

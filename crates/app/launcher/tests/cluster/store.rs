@@ -5,6 +5,7 @@ mod last_copies;
 mod new_disks;
 mod slow;
 mod starved;
+mod unequal;
 
 use std::fs;
 use std::time::Duration;

@@ -100,3 +100,19 @@ fn objects_are_kept_whose_last_holder_is_away_and_was_declared_lost() {
     store.start_and_fill(&DISKS);
     store.check(0..OBJECTS);
 }
+
+/// Nothing reads the object in between, which would mend the copy of the daemon that leads.
+#[test]
+fn a_bad_sector_on_one_disk_after_another_loses_nothing() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.ceph("osd set", "key=noout");
+    store.write(0..1);
+    for name in DISKS {
+        store.kill(&[name]);
+        store.spots(name, 0).iter().for_each(Spot::flip);
+        store.start_and_fill(&DISKS);
+        eventually("all copies", || store.cluster.check_copies());
+    }
+    store.check(0..1);
+}

@@ -1,0 +1,69 @@
+//! Has Ceph read all copies in a placement group, and replace those that are damaged.
+//!
+//! Ceph does that once a week by itself. A disk that has been away may have suffered meanwhile, so its
+//! groups do not wait for that.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde_json::json;
+
+use super::Session;
+use super::groups::{self, Group};
+use super::map::Map;
+
+/// So many groups are due at a time.
+const GROUPS_AT_ONCE: usize = 16;
+const STEP_PERIOD: Duration = Duration::from_secs(2);
+
+/// The scrubs of the groups that one daemon serves.
+#[derive(Debug)]
+pub(super) struct Scrubbing {
+    daemon: i32,
+    /// The groups that are left, each with the time of its scrub before. `None` until they are listed.
+    left: Option<BTreeMap<String, String>>,
+    next_step: Instant,
+}
+
+/// Only a manager can order a scrub. These commands make the last ones look overdue.
+pub(super) fn make_due(session: &Session, group: &str) -> Result<()> {
+    let send = |prefix| session.command_group(group, json!({ "prefix": prefix })).map(drop);
+    ["deep_scrub", "scrub"].into_iter().try_for_each(send)
+}
+
+impl Scrubbing {
+    pub(super) fn new(daemon: i32) -> Scrubbing {
+        Scrubbing { daemon, left: None, next_step: Instant::now() }
+    }
+
+    /// Returns whether every group has been scrubbed.
+    pub(super) fn step(&mut self, connect: impl FnOnce() -> Result<Session>) -> Result<bool> {
+        if Instant::now() < self.next_step {
+            return Ok(false);
+        }
+        self.next_step = Instant::now() + STEP_PERIOD;
+        let session = connect()?;
+        session.catch_up()?;
+        let left = match &mut self.left {
+            Some(left) => left,
+            None => self.left.insert(list(&session, self.daemon)?),
+        };
+        for name in Vec::from_iter(left.keys().take(GROUPS_AT_ONCE).cloned()) {
+            let group: Group = session.query_group(&name)?;
+            if *group.scrubbed_at() > *left[&name] {
+                left.remove(&name);
+            } else if !group.is("scrubbing") {
+                make_due(&session, &name)?;
+            }
+        }
+        Ok(left.is_empty())
+    }
+}
+
+fn list(session: &Session, daemon: i32) -> Result<BTreeMap<String, String>> {
+    groups::gather(&Map::read(session)?, |name| {
+        let group: Group = session.query_group(name)?;
+        Ok(group.has_objects_on(daemon).then(|| group.scrubbed_at().to_owned()))
+    })
+}
