@@ -7,12 +7,17 @@ use std::fmt;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_file::{Host, Role};
 use crate::host_config::HostConfig;
+
+/// A process is ready for this long after it has last passed its supervisor's check.
+const READINESS_LIFETIME: Duration = Duration::from_secs(30);
+const NO_SIGN_OF_WORK: &str = "it has passed no check for half a minute";
 
 #[derive(Clone, Debug)]
 pub(crate) struct Process {
@@ -47,7 +52,7 @@ pub enum State {
     /// Held back until other processes are there.
     Waiting,
     Ready,
-    /// A node that was ready, and now fails its health check.
+    /// It was ready, and now fails its checks or does not answer them.
     Stalled,
     /// A storage daemon that is kept out of service, since it is far slower than its peers.
     Slow,
@@ -128,11 +133,32 @@ impl Process {
         Ok(fs::rename(draft, self.run_folder().join("progress.json"))?)
     }
 
+    /// Only a file's time changes, which needs no room on the disk.
+    pub(crate) fn renew_readiness(&self) {
+        let file = File::options().create(true).append(true).open(self.readiness_path());
+        // A failure shows as a process that has stalled.
+        let _ = file.and_then(|file| file.set_modified(SystemTime::now()));
+    }
+
+    fn has_readiness_lapsed(&self) -> bool {
+        let renewed = fs::metadata(self.readiness_path()).and_then(|file| file.modified());
+        let age = renewed.map(|at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()));
+        age.is_ok_and(|age| age > READINESS_LIFETIME)
+    }
+
+    fn readiness_path(&self) -> PathBuf {
+        self.run_folder().join("last-ready")
+    }
+
     pub(crate) fn status(&self) -> Status {
         let progress = self.progress();
         let is_up = self.has_supervisor() && progress.daemon.is_none_or(is_alive);
-        let state = if is_up { progress.state } else { State::Down };
-        let detail = if state == progress.state { progress.detail } else { String::new() };
+        let (state, detail) = match progress.state {
+            State::Down => (State::Down, progress.detail),
+            _ if !is_up => (State::Down, String::new()),
+            State::Ready if self.has_readiness_lapsed() => (State::Stalled, NO_SIGN_OF_WORK.into()),
+            state => (state, progress.detail),
+        };
         let warning = crate::ceph::space_warning(self).filter(|_| state == State::Ready);
         let alarm = progress.alarm.filter(|_| state == State::Ready);
         Status {

@@ -114,8 +114,12 @@ impl Supervisor {
         }
     }
 
-    /// Tells `status` and the log how the process is doing.
+    /// Tells `status` and the log how the process is doing. `Ready` lapses unless it is repeated, so
+    /// report it each time that the daemon has shown that it works.
     pub(crate) fn report(&self, state: State, detail: &str) {
+        if state == State::Ready {
+            self.process.renew_readiness();
+        }
         if self.update(|progress| (progress.state, progress.detail) = (state, detail.to_owned())) {
             self.note(format!("{state:?} {detail}").trim_end());
         }
@@ -125,6 +129,18 @@ impl Supervisor {
     pub(crate) fn set_alarm(&self, alarm: Option<String>) {
         if self.update(|progress| progress.alarm.clone_from(&alarm)) {
             self.note(alarm.as_deref().unwrap_or("the alarm is withdrawn"));
+        }
+    }
+
+    /// The process ID of the daemon, while there is one.
+    pub(crate) fn daemon(&self) -> Option<u32> {
+        self.progress.lock().expect("no change to the progress panics").daemon
+    }
+
+    /// Does nothing if that `daemon` has ended.
+    pub(crate) fn signal(&self, daemon: u32, signal: Signal) {
+        if self.daemon() == Some(daemon) {
+            let _ = crate::site::signal(daemon, signal);
         }
     }
 
@@ -266,8 +282,8 @@ impl Daemon<'_> {
 
     /// Reports the daemon as ready, and watches it for the rest of its life.
     pub(crate) fn serve(mut self) -> Ended {
-        self.supervisor.report(State::Ready, "");
         loop {
+            self.supervisor.report(State::Ready, "");
             self.watch()?;
         }
     }

@@ -3,6 +3,8 @@
 //! Its supervisors are threads of the test, so even a test that is killed leaves no daemon behind.
 //! All calls block; an asynchronous test may make them as long as nothing else of its must run.
 
+mod spot;
+
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -16,6 +18,7 @@ use contrail_settings::{ClientSettings, NodeSettings};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
+pub use self::spot::Spot;
 use crate::cluster_file::Port;
 use crate::local::{self, Shape};
 use crate::process::Process;

@@ -77,8 +77,7 @@ struct Version {
 /// Returns whether it had the proof. The group's daemons must have met anew since its objects became
 /// unfound, so that the leader has their latest word.
 pub(super) fn take_back(session: &Session, map: &Map, group: &str) -> Result<bool> {
-    let mut pools = map.pools.iter().filter(|pool| pool.pool_name != DATA_POOL);
-    if !pools.any(|pool| group.starts_with(&format!("{}.", pool.pool))) {
+    if map.pool_of(group).is_none_or(|pool| pool.pool_name == DATA_POOL) {
         return Ok(false);
     }
     let list =

@@ -1,16 +1,19 @@
 //! One S3 gateway. It keeps nothing on its disk.
 
+use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use reqwest::StatusCode;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
 use super::{BUCKET, GATEWAY, REGION, STORE_USER, Setup};
 use crate::cluster_file::Port;
-use crate::process::Process;
+use crate::process::{Process, State};
 use crate::supervisor::{Ended, Supervisor};
 use crate::tls;
 
+const PROBE_PERIOD: Duration = Duration::from_secs(3);
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -34,20 +37,49 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
     let client = tls::https_client(&files, REQUEST_LIMIT)?;
     let mut daemon = supervisor.spawn(command)?;
     daemon.wait_until(|| ensure_bucket(process, &client))?;
-    daemon.serve()
+    supervisor.report(State::Ready, "");
+    let successes = begin_probing(process.clone(), client);
+    loop {
+        daemon.watch()?;
+        if successes.try_iter().any(|has_succeeded| has_succeeded) {
+            supervisor.report(State::Ready, "");
+        }
+    }
+}
+
+/// Goes on until the result is dropped. Nobody waits for the thread, which may wait for the store.
+fn begin_probing(process: Process, client: reqwest::blocking::Client) -> Receiver<bool> {
+    let (sender, outcomes) = mpsc::channel();
+    std::thread::spawn(move || {
+        while sender.send(ask_for_bucket(&process, &client).is_ok_and(|it| it.is_success())).is_ok()
+        {
+            std::thread::sleep(PROBE_PERIOD);
+        }
+    });
+    outcomes
 }
 
 /// Succeeds once the gateway serves the bucket, which it makes if it is the first.
 fn ensure_bucket(process: &Process, client: &reqwest::blocking::Client) -> Result<()> {
-    let url = process.host().url(Port::Gateway).parse()?;
-    let bucket = Bucket::new(url, UrlStyle::Path, BUCKET, REGION)?;
-    let credentials = Credentials::new(STORE_USER, process.config.identity.store_key.reveal());
-    let head = bucket.head_bucket(Some(&credentials)).sign(SIGNATURE_LIFETIME);
-    let mut status = client.head(head).send().map_err(reqwest::Error::without_url)?.status();
+    let mut status = ask_for_bucket(process, client)?;
     if status == 404 {
+        let (bucket, credentials) = bucket_and_key(process)?;
         let create = bucket.create_bucket(&credentials).sign(SIGNATURE_LIFETIME);
         status = client.put(create).body("").send().map_err(reqwest::Error::without_url)?.status();
     }
     ensure!(status.is_success(), "the gateway answers {status}");
     Ok(())
+}
+
+/// The gateway reads the bucket's index for its answer.
+fn ask_for_bucket(process: &Process, client: &reqwest::blocking::Client) -> Result<StatusCode> {
+    let (bucket, credentials) = bucket_and_key(process)?;
+    let head = bucket.head_bucket(Some(&credentials)).sign(SIGNATURE_LIFETIME);
+    Ok(client.head(head).send().map_err(reqwest::Error::without_url)?.status())
+}
+
+fn bucket_and_key(process: &Process) -> Result<(Bucket, Credentials)> {
+    let url = process.host().url(Port::Gateway).parse()?;
+    let credentials = Credentials::new(STORE_USER, process.config.identity.store_key.reveal());
+    Ok((Bucket::new(url, UrlStyle::Path, BUCKET, REGION)?, credentials))
 }

@@ -1,5 +1,7 @@
 //! What the monitors tell of the store, as far as supervisors read it.
 
+use std::net::SocketAddr;
+
 use anyhow::Result;
 use serde::Deserialize;
 use serde_json::json;
@@ -35,6 +37,9 @@ pub(super) struct StorageDaemon {
     pub up_from: u64,
     /// A group that it leads takes writes only once this has reached the group's last change.
     pub up_thru: u64,
+    lost_at: u64,
+    /// Where its peers call it, as `IP:PORT/NONCE`.
+    cluster_addr: String,
     state: Vec<String>,
 }
 
@@ -122,6 +127,10 @@ impl Map {
         self.daemons.iter().find(|daemon| daemon.id == id)
     }
 
+    pub(super) fn pool_of(&self, group: &str) -> Option<&Pool> {
+        self.pools.iter().find(|pool| group.starts_with(&format!("{}.", pool.pool)))
+    }
+
     pub(super) fn daemons_up(&self) -> usize {
         self.daemons.iter().filter(|daemon| daemon.is_up()).count()
     }
@@ -135,6 +144,15 @@ impl StorageDaemon {
     /// Whether it has a state or a flag of its own, such as `full` or `noup`.
     pub(super) fn has(&self, state: &str) -> bool {
         self.state.iter().any(|each| each == state)
+    }
+
+    /// By an operator's `osd lost`, since it last joined.
+    pub(super) fn is_declared_lost(&self) -> bool {
+        self.lost_at > self.up_from
+    }
+
+    pub(super) fn address(&self) -> Option<SocketAddr> {
+        self.cluster_addr.split_once('/')?.0.parse().ok()
     }
 
     /// Whether groups are placed on it, be it up or down.

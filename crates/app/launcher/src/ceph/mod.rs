@@ -6,13 +6,16 @@ mod applicant;
 mod copies;
 mod crowd;
 mod cut_writes;
+mod cuts;
 mod gates;
 mod gateway;
 mod groups;
 mod history;
 mod keys;
+mod losses;
 mod map;
 mod monitor;
+mod monitor_pace;
 mod newcomers;
 mod news;
 mod outlines;
@@ -156,16 +159,20 @@ impl Setup {
     }
 
     fn tell(&self, socket: &str, request: &Value) -> Result<Value> {
+        self.tell_within(DAEMON_ANSWER_LIMIT, socket, request)
+    }
+
+    fn tell_within(&self, limit: Duration, socket: &str, request: &Value) -> Result<Value> {
         let folder = std::fs::File::open(self.process.run_folder())?;
         let path = format!("/proc/self/fd/{}/{socket}", folder.as_raw_fd());
         let (family, kind) = (net::AddressFamily::UNIX, net::SocketType::STREAM);
         let mut socket =
             UnixStream::from(net::socket_with(family, kind, net::SocketFlags::CLOEXEC, None)?);
         // This limits the connecting too, which would wait for ever for a frozen daemon.
-        socket.set_write_timeout(Some(DAEMON_ANSWER_LIMIT))?;
+        socket.set_write_timeout(Some(limit))?;
         let connected = net::connect(&socket, &net::SocketAddrUnix::new(path)?);
         connected.ok().context("the daemon is not listening yet")?;
-        socket.set_read_timeout(Some(DAEMON_ANSWER_LIMIT))?;
+        socket.set_read_timeout(Some(limit))?;
         socket.write_all(format!("{request}\0").as_bytes())?;
         let mut length = [0; 4];
         socket.read_exact(&mut length)?;
@@ -199,11 +206,22 @@ pub(crate) fn check_copies(site: &Site) -> Result<()> {
     groups::check_all_copies(&connect_as_operator(site)?)
 }
 
-/// Lets the storage daemons that are waiting go on without those that they wait for.
+/// Lets the storage daemons that are waiting go on without those that they wait for. If this one
+/// serves, the store goes on without the placement groups that no host holds any more.
 pub(crate) fn accept_loss(process: &Process) -> Result<()> {
     let refusal = || Misuse(format!("{} waits for no storage host", process.name));
-    ensure!(process.status().state == State::Waiting, refusal());
+    let state = process.status().state;
+    ensure!(matches!(state, State::Waiting | State::Ready), refusal());
     let session = connect_as_operator(&Site { processes: vec![process.clone()] })?;
+    if state == State::Ready {
+        let emptied = losses::make_lost_groups_anew(&session)?;
+        ensure!(!emptied.is_empty(), refusal());
+        say!(
+            "The placement groups {} are now empty. Upload again what they held.",
+            emptied.join(", ")
+        );
+        return Ok(());
+    }
     let given_up = admission::give_up_the_missing(&session)?;
     ensure!(!given_up.is_empty(), refusal());
     say!("The store goes on without {}.", given_up.join(", "));

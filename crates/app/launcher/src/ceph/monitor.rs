@@ -12,7 +12,9 @@ use std::sync::mpsc;
 use anyhow::{Context, Result};
 use serde_json::json;
 
-use super::{ADMINISTRATOR, Setup, copies, encode_key, keyring, needed, pools, referee};
+use super::{
+    ADMINISTRATOR, Setup, copies, encode_key, keyring, monitor_pace, needed, pools, referee,
+};
 use crate::cluster_file::{Port, Role};
 use crate::guard::{self, Damage, Gather, Position, Reading, Reports, Store, Voter};
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
@@ -33,6 +35,8 @@ pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
     let _confirming = copies::begin_confirming(setup)?;
     let _refereeing = referee::begin(setup)?;
     std::thread::scope(|scope| {
+        let (_watching, ended) = mpsc::channel();
+        scope.spawn(move || monitor_pace::watch(supervisor, setup, &ended));
         let (_running, ended) = mpsc::channel();
         scope.spawn(move || pools::tend(supervisor, setup, &ended));
         guard::supervise(supervisor, &Monitor { supervisor, setup }, guarding)
@@ -175,5 +179,10 @@ impl Voter for Monitor<'_> {
     fn has_quorum(&self) -> Result<bool> {
         let status = self.setup.ask_daemon("mon_status")?;
         Ok(status["state"] == "leader" || status["state"] == "peon")
+    }
+
+    /// The others vote out a monitor that does not accept their writes.
+    fn serves(&self) -> bool {
+        true
     }
 }

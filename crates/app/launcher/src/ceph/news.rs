@@ -18,6 +18,7 @@ use serde_json::json;
 use super::gates::holds_up_any;
 use super::map::Map;
 use super::outlines::{Outline, Outlines};
+use super::pools::DATA_POOL;
 use super::{ADMINISTRATOR, Session, Setup};
 
 /// It must be longer than `mon_client_ping_interval`, at which a daemon judges its monitor.
@@ -59,6 +60,7 @@ impl Teller {
     fn step(&mut self, session: Option<Session>) -> Result<Session> {
         self.calm_down()?;
         let session = session.map_or_else(|| self.setup.connect(ADMINISTRATOR), Ok)?;
+        self.overtake_daemons_map(&session)?;
         let map = Map::read(&session)?;
         let is_down = self.is_down_in(&map);
         if is_down && self.setup.ask_daemon("status")?["state"] == "active" {
@@ -75,6 +77,24 @@ impl Teller {
             self.may_have_lost_reports = false;
         }
         Ok(session)
+    }
+
+    /// After an accepted loss the monitors may have gone back to an earlier map. A daemon heeds no map
+    /// whose number it has passed, and they heed no daemon that is ahead of them.
+    fn overtake_daemons_map(&self, session: &Session) -> Result<()> {
+        let status = self.setup.ask_daemon("status").unwrap_or_default();
+        let newest = status["newest_map"].as_u64().unwrap_or_default();
+        let map = Map::read(session)?;
+        // A daemon deletes the pools that a new map lacks.
+        let knows_the_store = map.daemon(self.id).is_some()
+            && map.pools.iter().any(|pool| pool.pool_name == DATA_POOL);
+        if map.epoch < newest && knows_the_store {
+            while Map::newest_epoch(session)? <= newest {
+                // This changes nothing, and makes a map.
+                session.command(&json!({ "prefix": "osd reweightn", "weights": "{}" }), "")?;
+            }
+        }
+        Ok(())
     }
 
     fn is_down_in(&self, map: &Map) -> bool {

@@ -28,6 +28,8 @@ const SMALL_POOLS: [&str; 6] = [
     INDEX_POOL,
     "default.rgw.buckets.non-ec",
 ];
+/// Without all of these, the gateways do not know the bucket, or what is in it.
+pub(super) const VITAL_POOLS: [&str; 3] = [".rgw.root", "default.rgw.meta", INDEX_POOL];
 /// How many of the data pool's placement groups each storage daemon should hold, at least. Chance
 /// deals them, and with the fewest one of 30 daemons got 1.5 times its share of reads and one none.
 const GROUPS_PER_DAEMON_MIN: usize = 24;

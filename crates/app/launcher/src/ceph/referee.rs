@@ -18,9 +18,9 @@ use serde_json::json;
 use super::gates::{self, CLOSED, holds_up_any};
 use super::map::{Map, Rule, StorageDaemon};
 use super::pace::time_probes;
-use super::sidelines::{self, Commits, SIDELINED, Sidelining};
+use super::sidelines::{self, Commits, SIDELINED, STUCK_AFTER, Sidelining};
 use super::turns::Turns;
-use super::{ADMINISTRATOR, Session, Setup, announcements, groups, pause};
+use super::{ADMINISTRATOR, Session, Setup, announcements, cuts, groups, pause};
 use crate::cluster_file::COPIES_KEPT;
 use crate::supervisor::write_note;
 
@@ -52,6 +52,7 @@ struct Referee {
     setup: Setup,
     log: File,
     turns: Turns,
+    cuts: cuts::Judge,
     trials: BTreeMap<i32, Trial>,
     /// The map at which every object was seen to have a copy to spare. It takes a new map to lose one.
     spare_copy_at: Option<u64>,
@@ -85,6 +86,7 @@ pub(super) fn begin(setup: &Setup) -> Result<Sender<()>> {
         setup: setup.clone(),
         log: setup.process.open_log()?,
         turns: Turns::default(),
+        cuts: cuts::Judge::default(),
         trials: BTreeMap::new(),
         spare_copy_at: None,
         counted_at: None,
@@ -136,8 +138,12 @@ impl Referee {
         let tolerated = if self.urgency.is_on { 0 } else { COPIES_KEPT - COPIES_MIN };
         self.urgency.switch(&self.setup, are_more_lost(&session, &map, tolerated)?)?;
 
-        if are_all_slow || !sidelines::read(&session, &map)?.is_empty() {
+        let is_one_sidelined = !sidelines::read(&session, &map)?.is_empty();
+        if are_all_slow || is_one_sidelined {
             suspects.clear();
+        }
+        if let Some(id) = self.cuts.culprit(&session, &map)?.filter(|_| !is_one_sidelined) {
+            self.take_out(&session, &map, id, "partly cut off");
         }
         self.trials.retain(|id, _| suspects.contains(id));
         if suspects.is_empty() {
@@ -147,16 +153,19 @@ impl Referee {
             let trial = self.trials.entry(id).or_default();
             if trial.compare(&session, id, &(&up - &suspects)) {
                 self.trials.clear();
-                match self.sideline(&session, &map, id) {
-                    Ok(()) => write_note(&self.log, &format!("osd.{id} is slow, and is sidelined")),
-                    Err(error) => {
-                        write_note(&self.log, &format!("osd.{id} is slow, but {error:#}"))
-                    }
-                }
+                self.take_out(&session, &map, id, "slow");
                 break;
             }
         }
         Ok(Some(session))
+    }
+
+    fn take_out(&mut self, session: &Session, map: &Map, id: i32, fault: &str) {
+        let outcome = match self.sideline(session, map, id) {
+            Ok(()) => "and is sidelined".to_owned(),
+            Err(error) => format!("but {error:#}"),
+        };
+        write_note(&self.log, &format!("osd.{id} is {fault}, {outcome}"));
     }
 
     /// Done ahead, since a slow daemon is slow to answer for its groups too.
@@ -249,14 +258,25 @@ impl Trial {
         };
         count(&mut self.slow_answers, own.time, median(peers.values().map(|peer| peer.time)));
 
+        let since = |id, reading: &Reading| Some((reading.commits?, *self.commits.get(&id)?));
         let latency =
-            |id, reading: &Reading| reading.commits?.latency_since(*self.commits.get(id)?);
-        let own_latency = latency(&suspect, &own);
+            |id, reading| since(id, reading).and_then(|(now, then)| now.latency_since(then));
+        let own_latency = latency(suspect, &own);
+        // All writes wait for a disk that is stuck, so its peers have none. They have kept up.
+        let idling = |peer: &Reading| {
+            let is_idle = peer.commits.is_some_and(Commits::is_idle);
+            (is_idle && own_latency >= Some(STUCK_AFTER)).then_some(Duration::ZERO)
+        };
         if let Some(own_latency) = own_latency {
-            let usual = median(peers.iter().filter_map(|(id, reading)| latency(id, reading)));
+            let usual =
+                median(peers.iter().filter_map(|(&id, peer)| latency(id, peer).or(idling(peer))));
             count(&mut self.slow_commits, own_latency, usual);
         }
-        if own_latency.is_some() || !self.commits.contains_key(&suspect) {
+        // The peers' commits count from the moment at which the suspect's wait began.
+        let keeps_start = since(suspect, &own).is_some_and(|(now, then)| {
+            now.is_undecided_since(then) || own_latency.is_none() && now.is_idle()
+        });
+        if !keeps_start && own.commits.is_some() {
             let all = peers.iter().chain([(&suspect, &own)]);
             self.commits = all.filter_map(|(&id, reading)| Some((id, reading.commits?))).collect();
         }
@@ -317,6 +337,28 @@ mod tests {
     fn a_slow_disk_is_blamed_though_it_commits_nothing_in_some_rounds() {
         let round = |commit| [(10, commit), (10, 5), (10, 5), (10, 5)];
         assert_eq!(blamed_after(&[round(900), round(0)].repeat(9)), Some(8));
+    }
+
+    #[test]
+    fn a_disk_is_blamed_that_is_so_slow_that_its_peers_get_no_writes() {
+        let blamed_after = |begun_by_peers| {
+            let mut trial = Trial::default();
+            (0..20).position(|second| {
+                let reading = |begun: u64| {
+                    let commits =
+                        Commits::counted_in(&json!({ "bluestore": { "bluestore_txc": begun } }));
+                    let commits = Some(commits.read_later(Duration::from_secs(second)));
+                    Reading { time: Duration::ZERO, commits }
+                };
+                trial.judge(
+                    SUSPECT,
+                    reading(1),
+                    &(1..4).map(|id| (id, reading(begun_by_peers))).collect(),
+                )
+            })
+        };
+        assert!(blamed_after(0).is_some_and(|seconds| seconds <= 8));
+        assert_eq!(blamed_after(1), None);
     }
 
     #[test]

@@ -12,9 +12,9 @@ use anyhow::Result;
 use contrail_failover::pace::{PROMPT, SLOW_MIN};
 use serde_json::json;
 
-use super::pace::time_probes;
+use super::pace::{Rest, time_probes};
 use super::sidelines::{self, COMPLAINTS, Commits, SIDELINED, Sidelining};
-use super::{ADMINISTRATOR, Session, Setup};
+use super::{ADMINISTRATOR, Session, Setup, cuts};
 
 const CHECK_PERIOD: Duration = Duration::from_millis(500);
 /// In a large store the period is this for each host, so that the monitors' work does not grow.
@@ -23,11 +23,7 @@ const CHECK_SPACING: Duration = Duration::from_millis(15);
 const GOOD_CHECKS: u32 = 8;
 /// A sidelined daemon sends nothing, so its link would look sound without this load on each probe.
 const PADDING_BYTES: usize = 32 << 10;
-/// An idle disk looks sound too, and only use can show that it is mended. So the least time on the
-/// sidelines doubles whenever a daemon is soon sent back.
 const FIRST_REST: Duration = Duration::from_secs(5);
-const REST_MAX: Duration = Duration::from_secs(1800);
-const RELAPSE_WITHIN: Duration = Duration::from_secs(120);
 
 struct SelfCheck {
     setup: Setup,
@@ -36,9 +32,7 @@ struct SelfCheck {
     good_checks: u32,
     /// `None` while it is unknown, since an earlier supervisor may have left a complaint.
     has_complained: Option<bool>,
-    rest: Duration,
-    sidelined_at: Option<Instant>,
-    returned_at: Option<Instant>,
+    rest: Rest,
 }
 
 /// Checks until the result is dropped. Nobody waits for the thread, which may be in a call.
@@ -49,9 +43,7 @@ pub(super) fn begin(setup: &Setup, id: i32) -> Sender<()> {
         commits: None,
         good_checks: GOOD_CHECKS,
         has_complained: None,
-        rest: FIRST_REST,
-        sidelined_at: None,
-        returned_at: None,
+        rest: Rest::new(FIRST_REST),
     };
     let period = CHECK_PERIOD.max(CHECK_SPACING * setup.storage_hosts() as u32);
     let (running, ended) = mpsc::channel();
@@ -72,11 +64,17 @@ impl SelfCheck {
         let (start, commits) = (Instant::now(), self.commits()?);
         let mut notes: BTreeMap<i32, Sidelining> = SIDELINED.read(&session)?;
         let (first_probe, note) = (start.elapsed(), notes.remove(&self.id));
-        let disk = self.commits.replace(commits).and_then(|before| commits.latency_since(before));
+        let disk = self.commits.and_then(|before| commits.latency_since(before));
+        if self.commits.is_none_or(|before| !commits.is_undecided_since(before)) {
+            self.commits = Some(commits);
+        }
         let needs_series = first_probe > PROMPT || note.is_some() || self.good_checks < GOOD_CHECKS;
         let is_slow = disk.max(Some(first_probe)) > Some(SLOW_MIN)
             || needs_series && self.time_probes(&session, note.is_some())? > SLOW_MIN;
-        self.good_checks = if is_slow { 0 } else { self.good_checks.saturating_add(1) };
+        // A disk that has work, and has finished none, is not known to be good.
+        let is_known = disk.is_some() || commits.is_idle();
+        self.good_checks =
+            if is_slow { 0 } else { self.good_checks.saturating_add(is_known.into()) };
 
         let complains = self.good_checks < GOOD_CHECKS;
         if self.has_complained != Some(complains) {
@@ -88,24 +86,16 @@ impl SelfCheck {
             self.has_complained = Some(complains);
         }
         let Some(note) = note else { return Ok(Some(session)) };
-        let has_rested = self.time_on_sidelines() >= self.rest;
-        if has_rested
+        if self.rest.is_over()
+            && !cuts::is_reported_by(&session, self.id)?
             && (!complains
                 || sidelines::are_all_slow(&note.others, &sidelines::complaints(&session)?))
         {
             SIDELINED.remove(&session, self.id)?;
-            (self.sidelined_at, self.returned_at) = (None, Some(Instant::now()));
+            self.rest.end();
         }
         // The slow one may be this session's monitor.
         Ok((!is_slow).then_some(session))
-    }
-
-    fn time_on_sidelines(&mut self) -> Duration {
-        if self.sidelined_at.is_none() {
-            let has_relapsed = self.returned_at.is_some_and(|at| at.elapsed() < RELAPSE_WITHIN);
-            self.rest = if has_relapsed { REST_MAX.min(self.rest * 2) } else { FIRST_REST };
-        }
-        self.sidelined_at.get_or_insert_with(Instant::now).elapsed()
     }
 
     fn time_probes(&self, session: &Session, is_padded: bool) -> Result<Duration> {
@@ -117,8 +107,12 @@ impl SelfCheck {
     }
 
     fn commits(&self) -> Result<Commits> {
-        let question =
-            json!({ "prefix": "perf dump", "logger": "bluestore", "counter": "commit_lat" });
-        Ok(Commits::counted_in(&self.setup.tell_daemon(&question)?))
+        let mut counters = json!({});
+        for name in ["bluestore_txc", "commit_lat"] {
+            let question = json!({ "prefix": "perf dump", "logger": "bluestore", "counter": name });
+            counters["bluestore"][name] =
+                self.setup.tell_daemon(&question)?["bluestore"][name].take();
+        }
+        Ok(Commits::counted_in(&counters))
     }
 }

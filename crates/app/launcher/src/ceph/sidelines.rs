@@ -1,4 +1,5 @@
-//! Keeps one storage daemon out of service while it is far slower than its peers.
+//! Keeps one storage daemon out of service while it is far slower than its peers, or
+//! [cut off](super::cuts) from some of them.
 //!
 //! A write waits for all four copies, so one slow daemon slows nearly every write, and Ceph has no
 //! remedy short of marking it down. A *sidelined* daemon is down, with its gate closed. To Ceph and
@@ -10,7 +11,7 @@
 //! - It returns when its own supervisor finds it well, and at once if another daemon is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ use super::{Session, announcements};
 
 pub(super) const COMPLAINTS: Folder = Folder("contrail/storage/complaints/");
 pub(super) const SIDELINED: Folder = Folder("contrail/storage/sidelined/");
+/// A disk that has a write to commit, and commits none for this long, is judged by that wait.
+pub(super) const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Sidelining {
@@ -32,10 +35,13 @@ pub(super) struct Sidelining {
 }
 
 /// The writes that a daemon's disk has committed since the daemon started.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Commits {
     count: u64,
     seconds: f64,
+    /// The writes that it has been given.
+    begun: u64,
+    read_at: Instant,
 }
 
 /// The daemons that are sidelined in `map`, and are not needed.
@@ -64,18 +70,45 @@ pub(super) fn are_all_slow(daemons: &BTreeSet<i32>, complaints: &BTreeSet<i32>) 
 }
 
 impl Commits {
-    /// From the answer to `perf dump`.
+    /// From a storage daemon's answer to `perf dump`.
     pub(super) fn counted_in(counters: &Value) -> Commits {
-        let latency = &counters["bluestore"]["commit_lat"];
-        Commits {
-            count: latency["avgcount"].as_u64().unwrap_or_default(),
-            seconds: latency["sum"].as_f64().unwrap_or_default(),
+        let begun = counters["bluestore"]["bluestore_txc"].as_u64().unwrap_or_default();
+        Commits { begun, ..Commits::timed_in(&counters["bluestore"]["commit_lat"]) }
+    }
+
+    /// From one of Ceph's counters of time.
+    pub(super) fn timed_in(latency: &Value) -> Commits {
+        let count = latency["avgcount"].as_u64().unwrap_or_default();
+        let seconds = latency["sum"].as_f64().unwrap_or_default();
+        Commits { count, seconds, begun: count, read_at: Instant::now() }
+    }
+
+    pub(super) fn count_since(self, earlier: Commits) -> u64 {
+        self.count.saturating_sub(earlier.count)
+    }
+
+    pub(super) fn is_idle(self) -> bool {
+        self.begun <= self.count
+    }
+
+    /// The mean time of the commits since `earlier`, or for how long the disk has been stuck since.
+    pub(super) fn latency_since(self, earlier: Commits) -> Option<Duration> {
+        match self.count.checked_sub(earlier.count)? {
+            0 => Some(self.read_at - earlier.read_at)
+                .filter(|&wait| !earlier.is_idle() && wait >= STUCK_AFTER),
+            count => {
+                Duration::try_from_secs_f64((self.seconds - earlier.seconds) / count as f64).ok()
+            }
         }
     }
 
-    /// The mean time of the commits since `earlier`, if there were any.
-    pub(super) fn latency_since(self, earlier: Commits) -> Option<Duration> {
-        let count = self.count.checked_sub(earlier.count).filter(|&count| count > 0)?;
-        Duration::try_from_secs_f64((self.seconds - earlier.seconds) / count as f64).ok()
+    /// Whether a write that was waiting `earlier` still does, and it is too soon to judge the disk.
+    pub(super) fn is_undecided_since(self, earlier: Commits) -> bool {
+        self.count == earlier.count && !earlier.is_idle() && self.latency_since(earlier).is_none()
+    }
+
+    #[cfg(test)]
+    pub(super) fn read_later(self, time: Duration) -> Commits {
+        Commits { read_at: self.read_at + time, ..self }
     }
 }

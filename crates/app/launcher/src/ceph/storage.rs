@@ -19,8 +19,8 @@ use super::map::{Map, Tree};
 use super::scrubbing::Scrubbing;
 use super::stores::{self, Identity, Store};
 use super::{
-    ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, groups, history, newcomers, news, placement,
-    self_check, space,
+    ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, cuts, groups, history, newcomers, news,
+    placement, self_check, space,
 };
 use crate::process::State;
 use crate::supervisor::{Crashed, Daemon, Ended, Helper, Stopped, Supervisor};
@@ -36,7 +36,8 @@ const CHECK_PERIOD: Duration = Duration::from_millis(300);
 const WAITING_CHECK_PERIOD: Duration = Duration::from_secs(1);
 const FILLING: &str = "filling: some objects may still lack a copy";
 const SCRUBBING: &str = "checking its copies for damage";
-const SIDELINED: &str = "slower than its peers: the store does without it until it is well";
+const SIDELINED: &str =
+    "slower than its peers, or cut off from some: the store does without it until it is well";
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
 /// Stores that were set aside are offered once objects have lacked those copies for this long.
 const OFFER_PATIENCE: Duration = Duration::from_secs(8);
@@ -73,6 +74,7 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
         let mut started = storage.start(&store, standing)?;
         let _telling = news::begin_telling(setup, store.identity.id);
         let _checking = self_check::begin(setup, store.identity.id);
+        let _reporting = cuts::begin_reporting(setup, store.identity.id);
         match storage.join(&mut started) {
             Ok(()) => {
                 let scrubbing = (!store.is_untried()).then(|| Scrubbing::new(store.identity.id));

@@ -330,6 +330,10 @@ impl Voter for Member<'_> {
         let status = self.connect(self.process.host()).status()?;
         Ok(status.has_leader && !status.is_learner)
     }
+
+    fn serves(&self) -> bool {
+        self.connect(self.process.host()).has_quorum()
+    }
 }
 
 fn write_foreign_authority(store: &Path) -> Result<PathBuf> {

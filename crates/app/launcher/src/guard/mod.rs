@@ -96,6 +96,8 @@ pub(crate) trait Voter {
     fn has_joined(&self) -> bool;
     /// Whether the running daemon votes in a quorum. Fails if it does not answer.
     fn has_quorum(&self) -> Result<bool>;
+    /// Whether a client's request gets through the daemon, which says that it has a quorum.
+    fn serves(&self) -> bool;
 }
 
 /// See [`report::Log`].
@@ -505,9 +507,9 @@ impl<'a, V: Voter> Guard<'a, V> {
             }
             let has_quorum = self.voter.has_quorum().ok();
             match has_quorum {
-                Some(true) => self.supervisor.report(State::Ready, ""),
+                Some(true) if self.voter.serves() => self.supervisor.report(State::Ready, ""),
                 Some(false) => self.supervisor.report(State::Waiting, "for a quorum"),
-                None => {}
+                Some(true) | None => {}
             }
             // A daemon that is frozen may yet wake and restore the quorum.
             let lacks_quorum = has_quorum == Some(false);

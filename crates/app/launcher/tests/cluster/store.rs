@@ -3,6 +3,7 @@
 mod joining;
 mod last_copies;
 mod new_disks;
+mod outages;
 mod slow;
 mod starved;
 mod unequal;

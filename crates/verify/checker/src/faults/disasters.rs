@@ -49,6 +49,8 @@ impl<'a> Nemesis<'a> {
             Disaster::EtcdAmnesia => self.amnesia(Role::Etcd),
             Disaster::MonitorAmnesia => self.amnesia(Role::Monitor),
             Disaster::OldStorageAfterBlackout => self.bring_back_old_storage(&storage),
+            Disaster::ReadErrors => self.fail_reads(&storage),
+            Disaster::BadSectors => self.spoil_sectors(&storage),
         }
     }
 

@@ -10,6 +10,7 @@ mod detour;
 mod disasters;
 mod graphs;
 mod plan;
+mod sectors;
 mod single;
 
 use std::path::{Path, PathBuf};

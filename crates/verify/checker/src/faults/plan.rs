@@ -48,11 +48,15 @@ pub enum Kind {
     PartitionPeers,
     /// A node is cut off from etcd alone.
     PartitionEtcd,
-    /// A node is cut off from the gateways alone.
+    /// A node or a storage machine is cut off from the gateways alone.
     PartitionStore,
     PartitionIncoming,
     PartitionOutgoing,
+    /// A storage machine is cut off from one other.
+    CutLink,
     FullDisk,
+    /// A storage machine's disk takes writes only every few seconds.
+    SlowDisk,
     PowerLoss,
 }
 
@@ -121,6 +125,10 @@ pub enum Disaster {
     /// All storage machines lose power while one is away. Another comes back on an old disk, before
     /// two that are sound.
     OldStorageAfterBlackout,
+    /// For a minute, no disk can read one object.
+    ReadErrors,
+    /// One storage machine after another returns with a bad sector in the same object.
+    BadSectors,
 }
 
 /// Each strike that the machines allow comes once, in random order, before any comes again.
@@ -163,6 +171,10 @@ impl Strike {
             Strike::One(_, Target::Follower) if !retention => false,
             // etcd reads the clock without the C library, so libfaketime cannot fool it.
             Strike::One(ClockJump, Target::EtcdLeader) => false,
+            Strike::One(PartitionStore | CutLink | SlowDisk, Target::Storage) => isolated,
+            Strike::One(CutLink | SlowDisk, _) => false,
+            // They take minutes, so only the full campaign draws them.
+            Strike::Several(Disaster::ReadErrors | Disaster::BadSectors) => isolated,
             Strike::One(PartitionEtcd | PartitionStore, target) => {
                 isolated && target.role() == Role::Node
             }

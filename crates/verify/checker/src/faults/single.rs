@@ -54,9 +54,11 @@ impl<'a> Nemesis<'a> {
                 self.begin();
                 self.hold(LASTING).and(self.lab.set_thin(machine, false))
             }
+            Kind::SlowDisk => self.slow_disk(machine),
             Kind::PowerLoss => self.cut_power(&[machine]),
             Kind::ClockJump => self.jump_clock(machine),
             Kind::Isolate
+            | Kind::CutLink
             | Kind::Partition
             | Kind::PartitionPeers
             | Kind::PartitionEtcd
@@ -189,6 +191,18 @@ impl<'a> Nemesis<'a> {
         }
     }
 
+    fn slow_disk(&mut self, machine: &Machine) -> Result<()> {
+        self.begin();
+        thread::scope(|scope| {
+            let holding = scope.spawn(|| self.hold(LASTING));
+            while !holding.is_finished() {
+                machine.disk.stall(BRIEF)?;
+                sleep(SLOW_RUNNING);
+            }
+            holding.join().expect("holding does not panic")
+        })
+    }
+
     fn jump_clock(&mut self, machine: &Machine) -> Result<()> {
         let offset = if self.random.random() { "+1h" } else { "-1h" };
         self.remark += &format!(", {offset}");
@@ -204,7 +218,7 @@ impl<'a> Nemesis<'a> {
 
     fn partition(&mut self, kind: Kind, machine: &Machine) -> Result<()> {
         let role = match kind {
-            Kind::PartitionPeers => Some(machine.role),
+            Kind::PartitionPeers | Kind::CutLink => Some(machine.role),
             Kind::PartitionEtcd => Some(Role::Etcd),
             Kind::PartitionStore => Some(Role::Gateway),
             _ => None,
@@ -214,6 +228,9 @@ impl<'a> Nemesis<'a> {
         };
         let mut others: Vec<_> =
             self.lab.machines.iter().filter(is_cut).map(|other| other.address.clone()).collect();
+        if kind == Kind::CutLink {
+            others = vec![others.swap_remove(self.random.random_range(0..others.len()))];
+        }
         others.extend((kind == Kind::Isolate).then(|| self.lab.client_address()));
         let cut = match kind {
             Kind::PartitionIncoming => Cut::Incoming,

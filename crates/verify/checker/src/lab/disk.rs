@@ -4,8 +4,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::{Rng, rngs::StdRng};
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -87,6 +88,18 @@ impl Disk {
 
     pub(crate) fn make_room(&self) -> Result<()> {
         Ok(fs::remove_file(self.folder.join(FILLER))?)
+    }
+
+    /// Holds every write up for that `time`.
+    pub(crate) fn stall(&self, time: Duration) -> Result<()> {
+        self.image.as_ref().context("only an isolated machine's disk can be stalled")?;
+        // Or the whole file system around the folder would stand still.
+        let is_mounted = self.folder.metadata()?.dev() != self.folder.join("..").metadata()?.dev();
+        ensure!(is_mounted, "the disk is not mounted");
+        let order = |verb| run(Command::new("xfs_io").args(["-x", "-c", verb]).arg(&self.folder));
+        order("freeze")?;
+        std::thread::sleep(time);
+        order("thaw").map(drop)
     }
 
     /// From now on nothing reaches the disk, not even what was written and not yet synced.

@@ -28,6 +28,8 @@ use crate::load::{KEPT_PAST_SECONDS, SETTLE_LIMIT};
 pub(crate) const LAB_FOLDER: &str = "cluster";
 /// Inside the cluster's folder. It has one file for each machine.
 pub(crate) const LOGS_FOLDER: &str = "logs";
+/// In the full campaign it is twenty times as large as the others, as in `deploy/cluster.toml`.
+const LARGE_STORAGE_HOST: &str = "storage-4";
 const POLL: Duration = Duration::from_millis(100);
 /// How far from a host's first port an etcd member serves clients.
 const ETCD_CLIENT_PORT: u16 = 3;
@@ -142,6 +144,9 @@ impl Lab {
             let disk = Disk::new(lab.folder.join("disks").join(&name), shape.isolated)?;
             writeln!(text, "[[host]]\nname = '{name}'\naddress = '{address}'\nroles = ['{role}']")?;
             writeln!(text, "resources.data = {:?}", disk.folder)?;
+            if shape.isolated && name == LARGE_STORAGE_HOST {
+                writeln!(text, "resources.storage_size = '120GiB'")?;
+            }
             if let Some(namespace) = lab.network.namespace(&name) {
                 writeln!(text, "namespace = '{namespace}'")?;
             }

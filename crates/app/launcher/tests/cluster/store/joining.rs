@@ -326,6 +326,34 @@ fn a_daemon_that_runs_on_with_an_old_memory_is_no_witness() {
     store.check(0..OBJECTS);
 }
 
+/// No supervisor acts here, as none does in the seconds between two looks at the counts.
+#[test]
+fn nor_is_it_a_witness_before_a_supervisor_has_looked() {
+    open_bug("L100", "the store went on", || {
+        let store = Store::start();
+        store.write_to_three_disks();
+        DISKS[3..].iter().for_each(|name| store.cluster.start(name).unwrap());
+        store.await_calm();
+        store.have_copies_confirmed();
+        // Or a false alarm would leave the store with too few daemons to go on.
+        store.ceph("osd set", "key=nodown");
+        DISKS.iter().for_each(|name| store.await_state(name, "up", true));
+        let others = format!("ids={},{}", store.id_of("storage-1"), store.id_of("storage-2"));
+        store.claim_the_turn();
+        store.kill(&DISKS[1..3]);
+        store.claim_the_turn();
+        store.make_forget_its_writes("storage-0");
+        store.ceph("osd down", &others);
+        store.ceph("osd in", "ids=0,1,2,3,4");
+        store.ceph("osd out", &others);
+        store.await_settled_unless(|| {
+            store.claim_the_turn();
+            store.says("storage-0", WAITING_FOR_WITNESSES)
+        });
+        assert!(store.says("storage-0", WAITING_FOR_WITNESSES), "the store went on");
+    });
+}
+
 #[test]
 fn a_daemon_that_was_only_taken_for_dead_is_still_a_witness() {
     let store = Store::start();

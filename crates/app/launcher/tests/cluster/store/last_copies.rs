@@ -1,10 +1,8 @@
 //! Acknowledged objects whose last copies are away, unreadable or gone.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use rustix::fs::{SeekFrom, seek};
+use contrail_launcher::testing::Spot;
 use rusty_s3::S3Action;
 
 use super::{DISKS, OBJECTS, SIGNATURE_LIFETIME, Store, content};
@@ -12,49 +10,20 @@ use crate::disks::wipe;
 use crate::eventually;
 
 const MONITORS: [&str; 3] = ["monitor-0", "monitor-1", "monitor-2"];
-/// An object begins at a multiple of this in a daemon's file.
-const BLOCK_BYTES: usize = 4096;
-
-/// Where one disk holds the start of an object.
-struct Spot {
-    disk: File,
-    offset: u64,
-}
-
-impl Spot {
-    /// A second call mends it.
-    fn flip(&self) {
-        let mut byte = [0];
-        self.disk.read_exact_at(&mut byte, self.offset).unwrap();
-        self.disk.write_all_at(&[!byte[0]], self.offset).unwrap();
-        self.disk.sync_data().unwrap();
-    }
-}
 
 impl Store {
     fn spots(&self, name: &str, object: u64) -> Vec<Spot> {
-        let path = self.cluster.status(name).unwrap().data.join("store/block");
-        let open = || File::options().read(true).write(true).open(&path).unwrap();
-        let (disk, content, mut spots, mut end) = (open(), content(object), Vec::new(), 0);
-        while let Ok(start) = seek(&disk, SeekFrom::Data(end)) {
-            end = seek(&disk, SeekFrom::Hole(start)).unwrap();
-            for offset in (start..end).step_by(BLOCK_BYTES) {
-                let mut bytes = [0; 32];
-                disk.read_exact_at(&mut bytes, offset).unwrap();
-                spots.extend(content.starts_with(&bytes).then(|| Spot { disk: open(), offset }));
-            }
-        }
-        spots
+        Spot::find(&self.cluster.status(name).unwrap().data, &content(object)).unwrap()
     }
 
     /// What the leading monitor's supervisor asks of an operator, if it contains `words`.
-    fn alarm(&self, words: &str) -> Result<String, Vec<String>> {
+    pub(super) fn alarm(&self, words: &str) -> Result<String, Vec<String>> {
         let statuses = MONITORS.map(|name| self.cluster.status(name).unwrap());
         let alarms = Vec::from_iter(statuses.into_iter().filter(|it| it.alarm).map(|it| it.detail));
         alarms.iter().find(|alarm| alarm.contains(words)).cloned().ok_or(alarms)
     }
 
-    fn declare_lost(&self, id: usize) {
+    pub(super) fn declare_lost(&self, id: usize) {
         self.ceph("osd lost", &format!("id={id} yes_i_really_mean_it=true"));
     }
 }
@@ -71,12 +40,12 @@ fn an_object_that_no_disk_can_read_for_a_while_is_kept() {
         let disks = spots.iter().filter(|spots| !spots.is_empty()).count();
         if disks >= 4 { Ok(spots) } else { Err(disks) }
     });
-    spots.iter().flatten().for_each(Spot::flip);
+    spots.iter().flatten().try_for_each(Spot::flip).unwrap();
     let url = store.bucket.get_object(Some(&store.credentials), "0").sign(SIGNATURE_LIFETIME);
     let _ = store.http.get(url).timeout(Duration::from_secs(10)).send();
     store.ceph("osd set", "key=noout");
     eventually("an alarm", || store.alarm("objects are unfound"));
-    spots.iter().flatten().for_each(Spot::flip);
+    spots.iter().flatten().try_for_each(Spot::flip).unwrap();
     store.check(0..1);
     eventually("no alarm", || store.alarm("").err().ok_or(()));
 }
@@ -110,7 +79,7 @@ fn a_bad_sector_on_one_disk_after_another_loses_nothing() {
     store.write(0..1);
     for name in DISKS {
         store.kill(&[name]);
-        store.spots(name, 0).iter().for_each(Spot::flip);
+        store.spots(name, 0).iter().try_for_each(Spot::flip).unwrap();
         store.start_and_fill(&DISKS);
         eventually("all copies", || store.cluster.check_copies());
     }

@@ -9,7 +9,7 @@ use super::{DISKS, OBJECTS, Store};
 use crate::eventually;
 
 impl Store {
-    fn await_status(&self, name: &str, state: State) {
+    pub(super) fn await_status(&self, name: &str, state: State) {
         eventually(name, || {
             let status = self.cluster.status(name).unwrap();
             if status.state == state { Ok(()) } else { Err(status.to_string()) }

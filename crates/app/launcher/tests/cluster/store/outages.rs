@@ -1,0 +1,82 @@
+//! Outages that lose nothing more, and must show, and end.
+
+use contrail_launcher::State;
+use serde_json::{Value, json};
+
+use super::joining::tell;
+use super::{DISKS, OBJECTS, ROLES, Store};
+use crate::disks::{Snapshot, wipe};
+use crate::{await_detail, eventually};
+
+#[test]
+fn a_frozen_daemon_of_any_role_is_not_ready() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    let names = ["storage-1", "gateway-1", "monitor-2", "etcd-2"];
+    names.iter().for_each(|name| store.cluster.pause(name).unwrap());
+    for name in names {
+        let state = || store.cluster.status(name).unwrap().state;
+        eventually(name, || (state() != State::Ready).then_some(()).ok_or("it is ready"));
+    }
+    names.iter().for_each(|name| store.cluster.resume(name).unwrap());
+    store.cluster.start_roles(&ROLES).unwrap();
+
+    // Its lock on the garbage outlives it by this time, and deleting must free space within a minute.
+    let option = "rgw_gc_processor_max_time";
+    let answer =
+        tell(store.await_pid("gateway-1"), &json!({ "prefix": "config get", "var": option }));
+    let answer: Value = answer.unwrap().parse().unwrap();
+    assert!(answer[option].as_str().unwrap().parse::<u32>().unwrap() <= 30, "{answer}");
+}
+
+#[test]
+fn the_store_serves_after_the_monitors_have_gone_back_to_an_earlier_map() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    let old = Snapshot::take(&store.cluster, "monitor-2");
+    store.kill(&["storage-1"]);
+    store.write(0..OBJECTS);
+    // More maps than the monitors make by themselves while no daemon is up.
+    (0..30).for_each(|_| drop(store.ceph("osd unset", "key=noout")));
+    store.start_and_fill(&DISKS);
+    let monitors = ["monitor-0", "monitor-1", "monitor-2"];
+    store.kill(&monitors);
+    monitors[..2].iter().for_each(|name| wipe(&store.cluster, name));
+    old.restore(&store.cluster, "monitor-2");
+    store.begin_start(&monitors);
+    await_detail(&store.cluster, "monitor-2", "for an operator");
+    eventually("accepting", || store.cluster.accept_loss("monitor-2"));
+    store.have_copies_confirmed();
+    store.check(0..OBJECTS);
+}
+
+#[test]
+fn an_operator_can_give_up_the_groups_that_only_destroyed_disks_held() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.ceph("osd set", "key=noout");
+    let survivor = store.id_of("storage-4");
+    let others = [0, 1, 2, 3].map(|index| store.id_of(DISKS[index]));
+    // The one disk that is left has every group but the last.
+    store.ceph("osd set-require-min-compat-client", "version=luminous");
+    let mut groups = Vec::new();
+    for pool in store.map()["pools"].as_array().unwrap() {
+        let numbers = 0..pool["pg_num"].as_u64().unwrap().min(2);
+        groups.extend(numbers.map(|number| format!("{}.{number}", pool["pool"])));
+    }
+    let place = |group: &str, daemons: [usize; 4]| {
+        store.ceph("osd pg-upmap", &format!("pgid={group} id={}", json!(daemons)));
+    };
+    place(&groups.pop().unwrap(), others);
+    groups.iter().for_each(|group| place(group, [survivor, others[0], others[1], others[2]]));
+    eventually("all copies", || store.cluster.check_copies());
+
+    store.kill(&DISKS[..4]);
+    DISKS[..4].iter().for_each(|name| wipe(&store.cluster, name));
+    store.cluster.start_roles(&ROLES).unwrap();
+    eventually("an alarm", || store.alarm("no running daemon is sure to hold"));
+    eventually("accepting", || store.cluster.accept_loss("storage-0"));
+    store.have_copies_confirmed();
+    store.write(0..OBJECTS);
+    store.check(0..OBJECTS);
+}
