@@ -6,7 +6,7 @@
 //! etcd makes its index from the keys when it starts. A flipped key then hides its entry, or shows the
 //! revision before it, and no reader can tell. So the keys are corrected before a start.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -42,6 +42,8 @@ struct Record {
     version: i64,
     #[prost(bytes, tag = "5")]
     value: Vec<u8>,
+    #[prost(uint64, tag = "6")]
+    lease: u64,
 }
 
 /// Follows the records in the order of their revisions.
@@ -98,11 +100,16 @@ impl Findings {
             }
             Ok(())
         })?;
-        let mut last_name = Vec::new();
+        let (mut last_name, mut leased) = (Vec::new(), HashMap::new());
         database.visit_bucket(b"key", &mut |name, stored| {
             ensure!(*name > *last_name, "the revisions are out of order");
             last_name = name.to_vec();
-            match history.add(revision(name)?, Record::decode(stored.bytes)?) {
+            let record = Record::decode(stored.bytes)?;
+            match record.lease {
+                0 => leased.remove(&record.key),
+                lease => leased.insert(record.key.clone(), lease),
+            };
+            match history.add(revision(name)?, record) {
                 Verdict::Sound => {}
                 Verdict::FlippedKey(key) => {
                     // The key is the first field, after its tag and its length.
@@ -113,6 +120,16 @@ impl Findings {
             }
             Ok(())
         })?;
+        let mut leases = HashSet::new();
+        database.visit_bucket(b"lease", &mut |name, _| {
+            leases.insert(name.to_vec());
+            Ok(())
+        })?;
+        // Such a key would never expire.
+        leased.retain(|key, lease| {
+            history.live.contains_key(key) && !leases.contains(&lease.to_be_bytes()[..])
+        });
+        self.damaged_records += leased.len() as u32;
         SMALL_BUCKETS.iter().try_for_each(|bucket| {
             database.visit_bucket(bucket, &mut |_, value| {
                 ensure!(value.bytes.iter().any(|&byte| byte != 0), "an entry is blank");

@@ -22,6 +22,7 @@
 //! A start is abandoned on evidence: the daemon has ended, or the members that it needs have
 //! started over. Being slow is no such evidence.
 
+mod checkup;
 mod consent;
 mod disk;
 mod generation;
@@ -38,6 +39,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
 
+use self::checkup::Checkup;
 pub(crate) use self::consent::{accept_loss, is_holding_back};
 pub(crate) use self::disk::Store;
 use self::disk::{Contents, Disk};
@@ -119,6 +121,7 @@ struct Guard<'a, V> {
     crashes: u32,
     /// The last start has failed, and the disk is full or takes no writes.
     lacks_room: bool,
+    checkup: Checkup,
     ticket: Ticket,
     guarding: Guarding,
     /// The members that an operator has given up in this outage.
@@ -136,6 +139,7 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
         patience,
         crashes,
         lacks_room: false,
+        checkup: Checkup::new(),
         ticket,
         guarding,
         given_up,
@@ -151,9 +155,7 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
     let mut pause = Duration::ZERO;
     loop {
         pause = match guard.wait_and_start(pause) {
-            Ok((daemon, generation)) => {
-                guard.serve(daemon, &generation).map(|()| Duration::ZERO)?
-            }
+            Ok((daemon, store)) => guard.serve(daemon, &store).map(|()| Duration::ZERO)?,
             Err(error) if error.is::<Stopped>() => return Err(error),
             Err(error) => {
                 supervisor.report(State::Waiting, &format!("to try again: {error:#}"));
@@ -164,8 +166,8 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
     }
 }
 
-/// A daemon that has committed a write, and the generation in which it did.
-type Started<'a> = (Daemon<'a>, Generation);
+/// A daemon that has committed a write, and the store on which it did.
+type Started<'a> = (Daemon<'a>, Store);
 
 impl<'a, V: Voter> Guard<'a, V> {
     fn wait_and_start(&mut self, pause: Duration) -> Result<Started<'a>> {
@@ -330,7 +332,7 @@ impl<'a, V: Voter> Guard<'a, V> {
         })?;
         self.keep_if_sounder(contents, &store, &mut daemon)?;
         self.establish(&store)?;
-        Ok((daemon, store.generation))
+        Ok((daemon, store))
     }
 
     /// Sets the `earlier` store aside, unless the `copy` that takes its place is shown to be as sound.
@@ -397,7 +399,7 @@ impl<'a, V: Voter> Guard<'a, V> {
         self.crashes += u32::from(led.as_ref().is_err_and(|error| error.is::<Crashed>()));
         led?;
         self.establish(&store)?;
-        Ok((daemon, store.generation))
+        Ok((daemon, store))
     }
 
     fn start(&mut self, store: &Store, command: Command) -> Result<Daemon<'a>> {
@@ -495,9 +497,15 @@ impl<'a, V: Voter> Guard<'a, V> {
         Ok(())
     }
 
+    fn should_copy_anew(&mut self, store: &Store) -> bool {
+        let serves = |phase: &Option<Phase>| matches!(phase, Some(Phase::Serving { .. }));
+        let can_be_spared = || self.exchange.gather().values().all(serves);
+        self.checkup.finds_new_damage(|| self.voter.examine(store).ok().filter(|_| can_be_spared()))
+    }
+
     /// Returns, with the daemon stopped, once the members must compare their logs, or have gone on
-    /// without this one.
-    fn serve(&mut self, mut daemon: Daemon<'_>, generation: &Generation) -> Result<()> {
+    /// without this one, or its store is damaged.
+    fn serve(&mut self, mut daemon: Daemon<'_>, store: &Store) -> Result<()> {
         self.supervisor.report(State::Ready, "");
         let [mut checked, mut had_quorum, mut asked] = [Instant::now(); 3];
         let reason = loop {
@@ -519,13 +527,16 @@ impl<'a, V: Voter> Guard<'a, V> {
             if lacks_quorum || asked.elapsed() > GENERATION_CHECK_PERIOD {
                 let reports = self.exchange.gather();
                 asked = Instant::now();
-                if rules::is_superseded(generation, &reports) {
+                if rules::is_superseded(&store.generation, &reports) {
                     break "since the others have gone on without this member";
                 }
                 let must_stop = rules::must_stop(&reports, had_quorum.elapsed());
                 if lacks_quorum && (must_stop || self.take_consent(&reports)) {
                     break "so that all members can compare their logs";
                 }
+            }
+            if self.checkup.is_due() && self.should_copy_anew(store) {
+                break "to replace its damaged store";
             }
             checked = Instant::now();
         };

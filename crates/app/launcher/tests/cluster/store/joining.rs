@@ -142,6 +142,12 @@ impl Store {
         writes.any(|write| write.contains(".dir.") && write.contains("op_commit"))
     }
 
+    /// The placement group of the bucket's index, as an argument.
+    fn index_group(&self) -> String {
+        let place = self.ceph("osd map", "pool=default.rgw.buckets.index object=any format=json");
+        format!("pgid={}", place.parse::<Value>().unwrap()["pgid"])
+    }
+
     /// Does what a node does before it acknowledges an upload.
     pub(super) fn have_copies_confirmed(&self) {
         let answer = || eventually("reading", || self.cluster.etcd_get(COPIES_CONFIRMED_KEY));
@@ -234,6 +240,11 @@ fn an_old_disk_whose_fellow_witnesses_die_as_it_joins_undoes_no_write() {
 /// A sound disk learns of the last write from its peers' logs, and never gets the bytes. All daemons
 /// are then killed, and the two disks that got it are spoiled.
 fn store_with_a_cut_write(spoil: fn(&TestCluster, &str, &Snapshot)) -> Store {
+    // On a slow machine the write may not be cut at the right moment.
+    std::iter::repeat_with(|| try_to_cut_a_write(spoil)).flatten().next().unwrap()
+}
+
+fn try_to_cut_a_write(spoil: fn(&TestCluster, &str, &Snapshot)) -> Option<Store> {
     let store = Store::start();
     store.ceph("osd set", "key=noout");
     // Copies move if the fifth daemon joins after the pools are made. The old disks must not show that.
@@ -269,30 +280,50 @@ fn store_with_a_cut_write(spoil: fn(&TestCluster, &str, &Snapshot)) -> Store {
     store.ceph("osd unset", "key=nodown");
     store.cluster.start(sound).unwrap();
     store.await_settled();
+    let group: Value = store.ceph("query", &store.index_group()).parse().unwrap();
+    let whole = group["info"]["stats"]["avail_no_missing"].as_array().unwrap();
+    if whole.contains(&json!(store.id_of(sound).to_string())) {
+        return None;
+    }
     store.kill(&DISKS);
     old.iter().zip(spoiled).for_each(|(disk, name)| spoil(&store.cluster, name, disk));
     store.ceph("osd unset", "key=norecover");
-    store
+    Some(store)
 }
 
 #[test]
 fn a_write_that_reached_only_two_disks_which_return_empty_holds_nothing_up() {
+    let store = store_with_a_cut_write(|cluster, name, _| wipe(cluster, name));
+    store.begin_start(&DISKS);
     open_bug("S642", "stays unfound", || {
-        // On a slow machine the write may not be cut at the right moment.
-        for _ in 0..5 {
-            let store = store_with_a_cut_write(|cluster, name, _| wipe(cluster, name));
-            store.begin_start(&DISKS);
-            let mut unfound_since = None;
-            eventually("all copies", || {
-                let outcome = store.cluster.check_copies();
-                if format!("{outcome:?}").contains("recovery_unfound") {
-                    let waited = unfound_since.get_or_insert_with(Instant::now).elapsed();
-                    assert!(waited < Duration::from_secs(45), "an object stays unfound");
-                }
-                outcome
-            });
-        }
+        let mut unfound_since = None;
+        eventually("all copies", || {
+            let outcome = store.cluster.check_copies();
+            if format!("{outcome:?}").contains("_unfound") {
+                let waited = unfound_since.get_or_insert_with(Instant::now).elapsed();
+                assert!(waited < Duration::from_secs(45), "an object stays unfound");
+            }
+            outcome
+        });
     });
+
+    // The cure in `docs/operators/recovery.md`.
+    let tree: Value = store.ceph("osd tree", "format=json").parse().unwrap();
+    for replaced in tree["stray"].as_array().unwrap() {
+        store.declare_lost(replaced["id"].as_u64().unwrap() as usize);
+    }
+    eventually("the cure", || {
+        let alarm = store.alarm("objects are unfound").unwrap_or_default();
+        for group in alarm.split(' ').filter(|word| word.starts_with(char::is_numeric)) {
+            let arguments =
+                [format!("pgid={}", group.trim_end_matches([',', '.'])), "mulcmd=revert".into()];
+            store.cluster.ceph("mark_unfound_lost", &arguments)?;
+        }
+        store.cluster.check_copies()
+    });
+    store.cluster.start_roles(&[Role::Gateway]).unwrap();
+    store.have_copies_confirmed();
+    store.check(0..OBJECTS);
 }
 
 #[test]

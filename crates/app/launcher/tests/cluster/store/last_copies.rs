@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use contrail_launcher::testing::Spot;
 use rusty_s3::S3Action;
+use serde_json::json;
 
+use super::joining::tell;
 use super::{DISKS, OBJECTS, SIGNATURE_LIFETIME, Store, content};
 use crate::disks::wipe;
 use crate::eventually;
@@ -34,6 +36,7 @@ fn an_object_that_no_disk_can_read_for_a_while_is_kept() {
     store.start_and_fill(&DISKS);
     // Ceph forgets the copy of each daemon that fails to read it while it leads the group.
     store.ceph("osd set", "key=nodown");
+    store.ceph("osd set", "key=noout");
     store.write(0..1);
     let spots = eventually("four copies on the disks", || {
         let spots = DISKS.map(|name| store.spots(name, 0));
@@ -42,9 +45,15 @@ fn an_object_that_no_disk_can_read_for_a_while_is_kept() {
     });
     spots.iter().flatten().try_for_each(Spot::flip).unwrap();
     let url = store.bucket.get_object(Some(&store.credentials), "0").sign(SIGNATURE_LIFETIME);
-    let _ = store.http.get(url).timeout(Duration::from_secs(10)).send();
-    store.ceph("osd set", "key=noout");
-    eventually("an alarm", || store.alarm("objects are unfound"));
+    eventually("an alarm", || {
+        for name in DISKS {
+            let _ = tell(store.await_pid(name), &json!({ "prefix": "cache drop" }));
+        }
+        let _ = store.http.get(url.clone()).timeout(Duration::from_secs(10)).send();
+        // This makes a new map, as any daemon's restart would.
+        store.ceph("osd set", "key=noout");
+        store.alarm("objects are unfound")
+    });
     spots.iter().flatten().try_for_each(Spot::flip).unwrap();
     store.check(0..1);
     eventually("no alarm", || store.alarm("").err().ok_or(()));

@@ -89,15 +89,20 @@ fn the_objects_of_two_lost_storage_hosts_are_copied_at_once_and_the_hosts_are_ta
     let store = Store::start();
     store.start_and_fill(&DISKS);
     store.write(0..OBJECTS);
+    // On a busy machine one may have been out of service by now.
+    store.start_and_fill(&DISKS);
+    let (before, ids) = (store.logs_of_monitors(), [3, 4].map(|index| store.id_of(DISKS[index])));
     store.kill(&DISKS[3..]);
     store.await_count("in", 3);
-    let log = eventually("the log tells of both", || {
-        let log = store.logs_of_monitors();
-        if log.matches("has been down for ").count() >= 2 { Ok(log) } else { Err(log) }
-    });
-    let waits = log.split("has been down for ").skip(1).map(|rest| rest.split(' ').next().unwrap());
-    let waits = Vec::from_iter(waits.map(|seconds| seconds.parse::<u32>().unwrap()));
-    assert!(waits.len() == 2 && waits.iter().all(|&seconds| seconds < 30), "{log}");
+    for words in ids.map(|id| format!("osd.{id} out (has been down for ")) {
+        let seconds: u32 = eventually("the log tells of it", || {
+            let log = store.logs_of_monitors();
+            let line = log.lines().find(|line| line.contains(&words) && !before.contains(line));
+            line.and_then(|line| line.split_once(&words)?.1.split(' ').next()?.parse().ok())
+                .ok_or(())
+        });
+        assert!(seconds < 30, "{words}{seconds} seconds)");
+    }
     store.write(OBJECTS..2 * OBJECTS);
     store.start_and_fill(&DISKS);
     store.await_count("in", 5);
