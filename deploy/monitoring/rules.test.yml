@@ -56,7 +56,7 @@ tests:
           - exp_labels: { name: storage-0, severity: warning }
             exp_annotations:
               summary: storage-0 is far slower than its peers, and the store does without it.
-              runbook: a storage host is slower than its peers
+              runbook: a storage host is slower than its peers; a storage host is cut off
 
   - name: objects that stay unfound, while the lead passes to another monitor
     interval: 1m
@@ -71,7 +71,7 @@ tests:
           - exp_labels: { role: monitor, severity: critical }
             exp_annotations:
               summary: Stored data is damaged or out of reach. `contrail cluster status` on the hosts with the role monitor says what it needs.
-              runbook: objects are unfound
+              runbook: objects are unfound; a storage disk has bad sectors
 
   - name: one monitor of three, and then two
     interval: 1m

@@ -22,7 +22,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.name }} is far slower than its peers, and the store does without it."
-          runbook: a storage host is slower than its peers
+          runbook: a storage host is slower than its peers; a storage host is cut off
 
       - alert: ContrailStorageHostsDown
         expr: count(name_role:contrail_process_ready:seen{role="storage"} == 0) >= 2
@@ -38,7 +38,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Stored data is damaged or out of reach. `contrail cluster status` on the hosts with the role {{ $labels.role }} says what it needs."
-          runbook: objects are unfound
+          runbook: objects are unfound; a storage disk has bad sectors
 
       - alert: ContrailQuorumLost
         expr: avg by (role) (name_role:contrail_process_ready:seen{role=~"etcd|monitor"}) <= 0.5

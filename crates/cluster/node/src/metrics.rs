@@ -206,6 +206,8 @@ impl Sheet {
             let is_present = node.health.has(&[condition]);
             conditions.get_or_create(&[("condition", name)]).set(is_present.into());
         }
+        let is_denied = node.storage.gateways.is_denied();
+        conditions.get_or_create(&[("condition", "store_denied")]).set(is_denied.into());
         self.0.register("contrail_degraded", "1 while this node has the condition", conditions);
     }
 

@@ -35,6 +35,8 @@ const THROTTLING_BACKOFF: Backoff =
     Backoff { next: Duration::from_millis(100), max: Duration::from_secs(4) };
 /// A denial must last this long to be believed, since keys may just be being replaced.
 const DENIAL_GRACE: Duration = Duration::from_secs(2);
+/// A node that stores nothing more would otherwise never learn that the store is mended.
+const PUT_DENIAL_LIFETIME: Duration = Duration::from_secs(60);
 /// Silence counts once it is this many times the usual wait, so that a store which is merely busy
 /// does not get every request twice.
 const HEDGE_DELAY_FACTOR: u32 = 4;
@@ -51,6 +53,8 @@ pub(crate) struct Failover {
     pub(crate) writes: HedgeDelay,
     failovers: AtomicU64,
     is_denied: AtomicBool,
+    /// A store may refuse only to take objects, so no other request that succeeds clears this.
+    put_denied_at: Mutex<Option<Instant>>,
     new_suspect: Arc<Notify>,
     new_overdue: Notify,
     silence: Arc<Mutex<Silence>>,
@@ -139,6 +143,7 @@ impl Failover {
             writes: HedgeDelay::at_least(Duration::from_millis(750)),
             failovers: AtomicU64::new(0),
             is_denied: AtomicBool::new(false),
+            put_denied_at: Mutex::new(None),
             new_suspect: Arc::default(),
             new_overdue: Notify::new(),
             silence: Arc::default(),
@@ -151,6 +156,12 @@ impl Failover {
 
     pub(crate) fn is_denied(&self) -> bool {
         self.is_denied.load(Ordering::Relaxed)
+            || lock(&self.put_denied_at).is_some_and(|at| at.elapsed() < PUT_DENIAL_LIFETIME)
+    }
+
+    pub(crate) fn note_put<T>(&self, outcome: &Result<T>) {
+        let is_denied = outcome.as_ref().is_err_and(|error| error.to_string().contains(DENIAL));
+        *lock(&self.put_denied_at) = is_denied.then(Instant::now);
     }
 
     pub(crate) fn trusts_any(&self) -> bool {

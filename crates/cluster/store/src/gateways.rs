@@ -95,6 +95,7 @@ impl Gateways {
     }
 
     /// True from when every gateway has refused this node's credentials, until a request succeeds.
+    /// If they refused to store an object, that must succeed.
     pub fn is_denied(&self) -> bool {
         self.failover.is_denied()
     }
@@ -186,7 +187,9 @@ impl ObjectStore for Gateways {
             let (payload, options) = (payload.clone(), options.clone());
             async move { store.put_opts(location, payload, options).await.map_err(errors::of_write) }
         };
-        self.failover.run(&self.failover.writes, put).await
+        let outcome = self.failover.run(&self.failover.writes, put).await;
+        self.failover.note_put(&outcome);
+        outcome
     }
 
     async fn put_multipart_opts(

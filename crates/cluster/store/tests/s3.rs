@@ -94,6 +94,20 @@ async fn a_403_is_reported_as_such_once_every_gateway_gives_it() {
 }
 
 #[tokio::test]
+async fn a_store_that_refuses_only_writes_counts_as_refusing_until_it_takes_one() {
+    let mock = Mock::start(|request, _| match request.uri.path().ends_with("/refused") {
+        true if request.method == Method::PUT => Some(refusal(403, "<Code>AccessDenied</Code>")),
+        _ => Some(object(request)),
+    });
+    let store = mock.await.connect();
+    store.put(&"refused".into(), "x".into()).await.unwrap_err();
+    store.get(&"a".into()).await.unwrap();
+    assert!(store.is_denied());
+    store.put(&"a".into(), "x".into()).await.unwrap();
+    assert!(!store.is_denied());
+}
+
+#[tokio::test]
 async fn temporary_keys_come_from_variables_a_pods_agent_or_an_instance() {
     let store = Mock::start(|request, _| Some(object(request))).await;
     let issuer = Mock::start(|request, _| match request.uri.path() {

@@ -70,6 +70,8 @@ const DISK_SETTLING: Duration = Duration::from_secs(2);
 const ELECTORATE_SETTLING_DIVISOR: u32 = 240;
 /// How often a serving member looks whether it still has a quorum.
 const QUORUM_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// A daemon that claims a quorum, and fails so many requests in a row, hangs.
+const STUCK_CHECKS_MAX: u32 = 5;
 /// How often it asks whether it has been given up, if its daemon does not say that it lacks a quorum.
 const GENERATION_CHECK_PERIOD: Duration = Duration::from_secs(20);
 
@@ -349,7 +351,7 @@ impl<'a, V: Voter> Guard<'a, V> {
             if self.voter.examine(copy).unwrap_or(Damage::TOTAL) <= log.damage {
                 return Ok(());
             }
-            daemon.watch()?;
+            self.watch(daemon)?;
         }
         let aside = self.disk.set_aside(store)?;
         let aside = aside.display();
@@ -434,7 +436,7 @@ impl<'a, V: Voter> Guard<'a, V> {
         let started = Instant::now();
         let (mut electorate, mut since) = (Vec::new(), started);
         loop {
-            daemon.watch()?;
+            self.watch(daemon)?;
             self.check_patience(started).context("the daemon does not say who votes")?;
             let current = self.voter.electorate(store).unwrap_or_default();
             if current != electorate {
@@ -472,7 +474,7 @@ impl<'a, V: Voter> Guard<'a, V> {
         self.supervisor.report(State::Starting, activity);
         let (mut checked, mut had_quorum) = (Instant::now(), Instant::now());
         while !self.voter.has_joined() || self.guarding == Guarding::Lagging {
-            daemon.watch()?;
+            self.watch(daemon)?;
             if checked.elapsed() < QUORUM_CHECK_PERIOD {
                 continue;
             }
@@ -487,6 +489,11 @@ impl<'a, V: Voter> Guard<'a, V> {
             checked = Instant::now();
         }
         Ok(())
+    }
+
+    fn watch(&self, daemon: &mut Daemon<'_>) -> Result<()> {
+        self.exchange.renew();
+        daemon.watch()
     }
 
     fn check_patience(&mut self, since: Instant) -> Result<()> {
@@ -504,18 +511,27 @@ impl<'a, V: Voter> Guard<'a, V> {
     }
 
     /// Returns, with the daemon stopped, once the members must compare their logs, or have gone on
-    /// without this one, or its store is damaged.
+    /// without this one, or it hangs, or its store is damaged.
     fn serve(&mut self, mut daemon: Daemon<'_>, store: &Store) -> Result<()> {
         self.supervisor.report(State::Ready, "");
         let [mut checked, mut had_quorum, mut asked] = [Instant::now(); 3];
+        let mut stuck_checks = 0;
         let reason = loop {
-            daemon.watch()?;
+            self.watch(&mut daemon)?;
             if checked.elapsed() < QUORUM_CHECK_PERIOD {
                 continue;
             }
             let has_quorum = self.voter.has_quorum().ok();
+            let is_stuck = has_quorum == Some(true) && !self.voter.serves();
+            stuck_checks = if is_stuck { stuck_checks + 1 } else { 0 };
+            // It would go on telling members that rejoin who the voters once were.
+            if stuck_checks >= STUCK_CHECKS_MAX
+                && self.voter.others_have_quorum(&self.exchange.gather())
+            {
+                break "since it serves nothing, and the others do";
+            }
             match has_quorum {
-                Some(true) if self.voter.serves() => self.supervisor.report(State::Ready, ""),
+                Some(true) if !is_stuck => self.supervisor.report(State::Ready, ""),
                 Some(false) => self.supervisor.report(State::Waiting, "for a quorum"),
                 Some(true) | None => {}
             }

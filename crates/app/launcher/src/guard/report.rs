@@ -6,6 +6,7 @@ use std::io::Read;
 use std::net::TcpStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -19,6 +20,8 @@ use crate::process::Process;
 use crate::tls;
 
 const REPORT_BYTES_MAX: u64 = 64 << 10;
+/// A guard that hangs, as on its disk, falls silent after this time. The others can then do without it.
+const REPORT_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Every member's phase, this one's too, by name. It is None for one that does not answer.
 pub(crate) type Reports = BTreeMap<String, Option<Phase>>;
@@ -110,8 +113,15 @@ pub(crate) struct Seconds {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Position(pub u64, pub u64);
 
-/// A phase, and the state of the disk that it describes, if it describes one.
-type Published = Mutex<Option<(Phase, Option<Arc<Stamp>>)>>;
+type Published = Mutex<Option<Report>>;
+
+#[derive(Clone, Debug)]
+struct Report {
+    phase: Phase,
+    /// The state of the disk that the phase describes, if it describes one.
+    disk: Option<Arc<Stamp>>,
+    renewed: Instant,
+}
 
 #[derive(Debug)]
 pub(super) struct Exchange {
@@ -135,12 +145,17 @@ impl Exchange {
     }
 
     pub(super) fn publish(&self, phase: Phase) {
-        *lock(&self.phase) = Some((phase, None));
+        *lock(&self.phase) = Some(Report { phase, disk: None, renewed: Instant::now() });
     }
 
     /// From the moment at which the disk changes, this member is silent.
     pub(super) fn publish_about(&self, phase: Phase, disk: &Arc<Stamp>) {
-        *lock(&self.phase) = Some((phase, Some(disk.clone())));
+        *lock(&self.phase) =
+            Some(Report { phase, disk: Some(disk.clone()), renewed: Instant::now() });
+    }
+
+    pub(super) fn renew(&self) {
+        lock(&self.phase).iter_mut().for_each(|report| report.renewed = Instant::now());
     }
 
     pub(super) fn withdraw(&self) {
@@ -148,6 +163,7 @@ impl Exchange {
     }
 
     pub(super) fn gather(&self) -> Reports {
+        self.renew();
         let role = self.process.role;
         thread::scope(|scope| {
             let ask = |host| (host, scope.spawn(move || self.ask(host).ok().flatten()));
@@ -172,10 +188,25 @@ impl Exchange {
 }
 
 fn current(published: &Published) -> Option<Phase> {
-    let (phase, disk) = lock(published).clone()?;
-    disk.is_none_or(|disk| disk.is_current()).then_some(phase)
+    let Report { phase, disk, renewed } = lock(published).clone()?;
+    (renewed.elapsed() < REPORT_LIFETIME && disk.is_none_or(|disk| disk.is_current()))
+        .then_some(phase)
 }
 
 fn lock<T>(phase: &Mutex<T>) -> MutexGuard<'_, T> {
     phase.lock().expect("nothing panics while it holds the phase")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guard_that_hangs_falls_silent() {
+        let after = |time| {
+            let renewed = Instant::now() - time;
+            current(&Mutex::new(Some(Report { phase: Phase::Joining, disk: None, renewed })))
+        };
+        assert_eq!([Duration::ZERO, REPORT_LIFETIME].map(after), [Some(Phase::Joining), None]);
+    }
 }

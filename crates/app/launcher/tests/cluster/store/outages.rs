@@ -20,13 +20,19 @@ fn a_frozen_daemon_of_any_role_is_not_ready() {
     }
     names.iter().for_each(|name| store.cluster.resume(name).unwrap());
     store.cluster.start_roles(&ROLES).unwrap();
+}
 
-    // Its lock on the garbage outlives it by this time, and deleting must free space within a minute.
-    let option = "rgw_gc_processor_max_time";
-    let answer =
-        tell(store.await_pid("gateway-1"), &json!({ "prefix": "config get", "var": option }));
-    let answer: Value = answer.unwrap().parse().unwrap();
-    assert!(answer[option].as_str().unwrap().parse::<u32>().unwrap() <= 30, "{answer}");
+#[test]
+fn a_gateway_frees_space_soon_after_another_died_at_it_and_follows_lifecycle_rules() {
+    let store = Store::start();
+    let option = |name: &str| {
+        let question = json!({ "prefix": "config get", "var": name });
+        let answer = eventually(name, || tell(store.await_pid("gateway-0"), &question));
+        answer.parse::<Value>().unwrap()[name].as_str().unwrap().to_owned()
+    };
+    // A collector's lock outlives it by this many seconds, and deleting must free space within a minute.
+    assert!(option("rgw_gc_processor_max_time").parse::<u32>().unwrap() <= 30);
+    assert_eq!(option("rgw_enable_lc_threads"), "true");
 }
 
 #[test]
