@@ -21,6 +21,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use contrail_etcd::checksum::INDEX_CONTEXT;
 use contrail_query::sets::{self, Block, Malformed, Size};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -36,8 +37,6 @@ pub use crate::writer::{SpareParts, UNCHARGED_BYTES_MAX, Writer};
 pub const INLINE_BYTES_MAX: usize = 32 << 10;
 /// The most that a part has.
 const PART_BYTES: usize = 4 << 20;
-/// Keys the hash of an index of sets, which tells it from an index of text.
-const INDEX_CONTEXT: &str = "contrail: the index of an answer that is stored as sets";
 
 /// An answer, whole or still growing. Cheap to clone.
 #[derive(Clone, Debug)]

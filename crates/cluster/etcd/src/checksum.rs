@@ -18,6 +18,8 @@ const CRC32C_POLYNOMIAL: u32 = 0x82f6_3b78;
 
 /// An answer's index is not JSON, and begins with a BLAKE3 hash of the rest.
 const SELF_CHECKED_PREFIX: &str = "/contrail/answers/";
+/// Keys that hash in an index of sets, which tells it from an index of text.
+pub const INDEX_CONTEXT: &str = "contrail: the index of an answer that is stored as sets";
 /// Release 0.1.0 compares these values byte for byte, so nothing can be appended while it may run
 /// beside us. None of them says what a query asks or answers.
 const VERBATIM_PREFIXES: [&str; 7] = [
@@ -51,8 +53,10 @@ pub fn append(key: &[u8], mut value: Vec<u8>) -> Vec<u8> {
 /// The inverse of [`append`].
 pub fn strip(key: &[u8], stored: &[u8]) -> (Vec<u8>, Integrity) {
     if is_self_checked(key) {
-        let is_sound = (stored.split_first_chunk::<{ blake3::OUT_LEN }>())
-            .is_some_and(|(hash, rest)| blake3::hash(rest) == *hash);
+        let is_sound =
+            (stored.split_first_chunk::<{ blake3::OUT_LEN }>()).is_some_and(|(hash, rest)| {
+                blake3::derive_key(INDEX_CONTEXT, rest) == *hash || blake3::hash(rest) == *hash
+            });
         return (stored.to_vec(), if is_sound { Integrity::Sound } else { Integrity::Unchecked });
     }
     let (value, digits) = stored.split_at(stored.len().saturating_sub(DIGIT_COUNT));
@@ -155,6 +159,16 @@ mod tests {
         let spaces = serde_json::to_vec(&format!("\t\n{:40}", "")).unwrap();
         for value in [&b""[..], b"3\n", &spaces] {
             assert_eq!(strip(KEY, value), (value.to_vec(), Integrity::Unchecked));
+        }
+    }
+
+    #[test]
+    fn an_answers_index_of_either_kind_is_told_from_a_damaged_one() {
+        let key = b"/contrail/answers/1";
+        for hash in [blake3::derive_key(INDEX_CONTEXT, b"rest"), blake3::hash(b"rest").into()] {
+            assert_eq!(strip(key, &[&hash[..], b"rest"].concat()).1, Integrity::Sound);
+            let damaged = [&hash[..], b"rust"].concat();
+            assert!(strip(key, &damaged).1 == Integrity::Unchecked && is_malformed(key, &damaged));
         }
     }
 
