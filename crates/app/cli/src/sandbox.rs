@@ -3,21 +3,25 @@
 //! A recording may be a stranger's, and this process can read the user's token. So these run in
 //! executors, as a node's do.
 
+use std::path::Path;
+
+use anyhow::Context;
 use contrail_api::{Code, Crash, Variable};
 use contrail_engine::{Admission, Config, Engine, Inspection, InspectionError, Inspector, Site};
 use contrail_machine::{Address, InstructionCount, Span, Time};
 use contrail_node::{FindCrash, ListDecisions, LookUpCode, ReadVariable};
 use contrail_query::Policy;
-use contrail_recording::{Check, Recording};
+use contrail_recording::{Check, ChunkHash, Recording};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     exit::bad_input,
     local::{self, Resources},
     pair_file::PairFile,
+    words,
 };
 
-pub(crate) const INSPECTORS: &[Inspector] = &[Inspector::of::<Verify>()];
+pub(crate) const INSPECTORS: &[Inspector] = &[Inspector::of::<Verify>(), Inspector::of::<Remake>()];
 
 #[derive(Clone, Copy)]
 pub(crate) struct Sandbox<'a> {
@@ -37,6 +41,47 @@ impl Inspection for Verify {
         site.recording.run_check(self.0)?;
         site.report(&self.0.instructions())
     }
+}
+
+/// Its findings are the two halves of a chunk, which may be too large for one. Both are empty if no
+/// replay can make it.
+#[derive(Serialize, Deserialize)]
+struct Remake(ChunkHash);
+
+impl Inspection for Remake {
+    const NAME: &str = "make a chunk again";
+    type Finding = Vec<u8>;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        let mut first = site.recording.remake_chunk(self.0)?.unwrap_or_default();
+        let second = first.split_off(first.len() / 2);
+        [first, second].iter().try_for_each(|half| site.report(half))
+    }
+}
+
+/// Makes the checkpoints again that are missing from a recording's folder.
+pub(crate) async fn restore_checkpoints(
+    folder: &Path,
+    resources: &Resources,
+) -> anyhow::Result<()> {
+    let remake = async |recording: &Recording, hash| {
+        let mut stored = Vec::new();
+        let take = |half: Vec<u8>| {
+            stored.extend(half);
+            Ok(())
+        };
+        Sandbox { recording, resources }.inspect(&[Remake(hash)], 2, take).await?;
+        anyhow::Ok(Some(stored).filter(|stored| !stored.is_empty()))
+    };
+    let failed = || format!("cannot make the missing checkpoints of {} again", folder.display());
+    let count = contrail_spool::restore_checkpoints(folder, remake).await.with_context(failed)?;
+    if count > 0 {
+        say!(
+            "Mended the recording: made {} of checkpoints again.",
+            words::counted(count, "missing chunk")
+        );
+    }
+    Ok(())
 }
 
 impl Sandbox<'_> {

@@ -88,6 +88,11 @@ impl Ledger {
         held.save = held.save.max(save);
     }
 
+    /// For one whose file is damaged. The file stays.
+    pub(crate) fn forget_chunk(&mut self, hash: ChunkHash) {
+        self.chunks.remove(&hash);
+    }
+
     pub(crate) fn holds(&self, hash: ChunkHash) -> bool {
         self.chunks.contains_key(&hash)
     }

@@ -7,6 +7,7 @@
 mod address;
 mod ledger;
 mod leftovers;
+mod mending;
 mod saves;
 mod sender;
 mod spool;
@@ -15,10 +16,12 @@ mod transfer;
 use std::{env, io, path::PathBuf};
 
 use contrail_api::ErrorCode;
+use contrail_machine::InstructionCount;
 use contrail_recording::ChunkHash;
 
 pub use address::{Address, Login};
 pub use leftovers::{foreign_spools, keep_sending_leftovers, leftovers, send_leftover};
+pub use mending::restore_checkpoints;
 pub use saves::recording_store;
 pub use sender::{Report, Sender};
 pub use spool::Spool;
@@ -37,6 +40,12 @@ pub enum Error {
     NoLock,
     #[error("its file `manifest` is missing, and its chunks cannot be read without that")]
     NoManifest,
+    #[error(
+        "the disk has lost or damaged {}. The cluster has the first {saved} instructions of the run, \
+         and the rest stays in the spool",
+        chunk.name()
+    )]
+    Damaged { chunk: ChunkHash, saved: InstructionCount },
     #[error("the cluster's store has lost or damaged {} each time that it was sent", .0.name())]
     NotStored(ChunkHash),
     #[error("the run was recorded for another cluster, that of {}", .0.display())]
@@ -56,6 +65,14 @@ impl Error {
     /// Whether the spool is sound, but is for another cluster or user to receive.
     pub fn is_for_another(&self) -> bool {
         matches!(self, Error::OtherCluster(_) | Error::OtherUser { .. })
+    }
+
+    /// Whether the spool seems to lack a sound copy of a chunk that the cluster needs.
+    pub(crate) fn is_of_lost_chunk(&self) -> bool {
+        use contrail_client::Error::Recording;
+        let Error::Client(error) = self else { return false };
+        matches!(error, Recording(contrail_recording::Error::Damaged { .. }))
+            || error.code() == Some(ErrorCode::IncompleteUpload)
     }
 
     /// Whether waiting is all that it takes. Any other error needs somebody to act.

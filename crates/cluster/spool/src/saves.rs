@@ -18,7 +18,7 @@ use tokio::{sync::Notify, task::spawn_blocking};
 use crate::{
     Error,
     ledger::{Ledger, Save},
-    spool::EMPTY_NAME,
+    spool::{EMPTY_NAME, SPARE_NAME},
 };
 
 const PACING_PAUSE: Duration = Duration::from_millis(20);
@@ -26,7 +26,7 @@ const PACING_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Debug)]
 pub(crate) struct Saves {
     pub(crate) path: PathBuf,
-    files: Arc<dyn ObjectStore>,
+    pub(crate) files: Arc<dyn ObjectStore>,
     /// No holder waits for the disk, since the guest's thread takes this too.
     ledger: Mutex<Ledger>,
     /// Keeps a chunk from being written again while it is being removed.
@@ -71,7 +71,20 @@ impl Saves {
         self.ledger.lock().expect("no holder panics")
     }
 
-    pub(crate) async fn read(&self, name: &str) -> object_store::Result<Bytes> {
+    /// The error is always [`Damaged`](contrail_recording::Error::Damaged).
+    pub(crate) async fn sound_chunk(
+        &self,
+        hash: ChunkHash,
+    ) -> Result<Bytes, contrail_recording::Error> {
+        let problem = match self.read(&hash.name()).await {
+            Ok(bytes) => return hash.verify(&bytes).map(|()| bytes),
+            Err(object_store::Error::NotFound { .. }) => "is missing".into(),
+            Err(error) => format!("cannot be read: {error}"),
+        };
+        Err(contrail_recording::Error::Damaged { place: hash.name(), problem })
+    }
+
+    async fn read(&self, name: &str) -> object_store::Result<Bytes> {
         self.files.get(&name.into()).await?.bytes().await
     }
 
@@ -135,7 +148,9 @@ impl Intake {
         }
         let (is_interim, stays) = (part.kind == PartKind::Interim, *purpose == Purpose::Recording);
         let name = if is_interim && stays { INTERIM_NAME } else { MANIFEST_NAME };
-        saves.files.put(&name.into(), save.manifest.stored().clone().into()).await?;
+        for name in (!stays).then_some(SPARE_NAME).into_iter().chain([name]) {
+            saves.files.put(&name.into(), save.manifest.stored().clone().into()).await?;
+        }
         if !stays {
             // While it is still there, the manifest beside it counts. The next save tries again.
             _ = saves.files.delete(&EMPTY_NAME.into()).await;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     Address, Error, Login, Spool,
     ledger::{Save, Stage},
+    mending::mend,
     transfer::{is_kept, transfer},
 };
 
@@ -122,7 +123,7 @@ impl Sender {
             self.spool.remove();
             return Ok(None);
         };
-        let saved = self.send(save, PartKind::Last).await?;
+        let saved = self.send_last(save).await?;
         self.spool.remove();
         Ok(Some(saved))
     }
@@ -144,8 +145,12 @@ impl Sender {
             };
             let error = match save {
                 Some(save) => {
-                    let kind = if is_closed { PartKind::Last } else { PartKind::Length };
-                    match self.send(save.clone(), kind).await {
+                    let outcome = match is_closed {
+                        true => self.send_last(save.clone()).await,
+                        false => self.send(save.clone(), PartKind::Length).await,
+                    };
+                    match outcome {
+                        Err(damage @ Error::Damaged { .. }) => return Err(damage),
                         damage @ Err(_) if is_closed && is_kept(&damage) => {
                             return damage.map(Some);
                         }
@@ -230,6 +235,31 @@ impl Sender {
             saved: self.delivered,
             key_period: Duration::from_millis(advice.key_period_milliseconds),
         }));
+    }
+
+    /// If the disk has spoiled a chunk, this makes it again, or else sends the part of the run before it.
+    async fn send_last(&mut self, save: Arc<Save>) -> Result<SavedRecording, Error> {
+        match self.send(save.clone(), PartKind::Last).await {
+            Err(error) if error.is_of_lost_chunk() && self.spool.is_own() => {}
+            outcome => return outcome,
+        }
+        let (client, upload) = self.log_in().await?;
+        let mut claims = client.recordings().await?.into_iter();
+        let own = claims.find(|claim| Some(&claim.claim) == upload.as_ref());
+        let newest = own.and_then(|claim| claim.freshest().id.parse().ok());
+        let on_cluster = newest.map(|id| client.recording_store(id));
+        let mended = mend(&self.spool.saves, &save, on_cluster).await?;
+        // The upload may have got even a chunk that none of its lengths names.
+        let chunk = match (self.send(save.clone(), PartKind::Last).await, mended.lost.first()) {
+            (Err(error), Some(&chunk)) if error.is_of_lost_chunk() => chunk,
+            (outcome, _) => return outcome,
+        };
+        let mut saved = mended.sent;
+        if let Some(part) = mended.sound_part().await? {
+            saved = part.facts().instructions;
+            self.send(Arc::new(Save::new(save.number, part)), PartKind::Length).await?;
+        }
+        Err(Error::Damaged { chunk, saved })
     }
 
     /// A chunk leaves the spool only once the cluster has kept a length that names it, and has vouched for it.

@@ -3,13 +3,14 @@
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
     io,
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{self, Path},
     sync::{Arc, MutexGuard},
 };
 
 use contrail_recording::{LatestEvent, MANIFEST_NAME, Manifest, Retention, WholeObjects};
 use object_store::ObjectStore;
+use rustix::process::geteuid;
 
 use crate::{
     Address, Error,
@@ -23,6 +24,8 @@ const LOCK_NAME: &str = "lock";
 /// This file is there until the first save, and again once the cluster has acknowledged the last. Without
 /// it, a spool that has no manifest has lost it.
 pub(crate) const EMPTY_NAME: &str = "nothing-to-send";
+/// A copy of the manifest, without which no chunk could be read. It is written first, so it is never older.
+pub(crate) const SPARE_NAME: &str = "spare-manifest";
 /// The lock file holds this much space, so that the address can be rewritten on a full disk.
 const SPARE_BYTES: usize = 64 << 10;
 
@@ -62,8 +65,11 @@ impl Spool {
     pub(crate) fn open(path: &Path) -> Result<Arc<Spool>, Error> {
         let spool = Spool::lock(path)?;
         let mut ledger = spool.ledger();
-        if path.join(MANIFEST_NAME).try_exists()? {
-            let manifest = Manifest::from_stored(fs::read(path.join(MANIFEST_NAME))?.into())?;
+        let manifest = match read_manifest(&path.join(MANIFEST_NAME)) {
+            Ok(Some(manifest)) => Some(manifest),
+            flaw => read_manifest(&path.join(SPARE_NAME))?.map_or(flaw, |spare| Ok(Some(spare)))?,
+        };
+        if let Some(manifest) = manifest {
             for chunk in manifest.chunk_set().iter() {
                 if path.join(chunk.name()).try_exists()? {
                     ledger.add_chunk(chunk, None, 0);
@@ -129,6 +135,11 @@ impl Spool {
         self.saves.changed.notify_one();
     }
 
+    /// Whether this process's user made it, and so has run its guest with no sandbox already.
+    pub(crate) fn is_own(&self) -> bool {
+        self.lock.metadata().is_ok_and(|lock| lock.uid() == geteuid().as_raw())
+    }
+
     pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.saves.ledger()
     }
@@ -147,9 +158,17 @@ impl Spool {
     /// A spool that is half removed counts as empty.
     pub(crate) fn remove(&self) {
         // What stays behind is sent once more, which is harmless.
+        _ = fs::remove_file(self.saves.path.join(SPARE_NAME));
         _ = fs::rename(self.saves.path.join(MANIFEST_NAME), self.saves.path.join(EMPTY_NAME));
         _ = fs::remove_dir_all(self.saves.path.join("chunks"));
         _ = fs::remove_file(self.saves.path.join(ADDRESS_NAME));
         _ = fs::remove_dir_all(&self.saves.path);
+    }
+}
+
+fn read_manifest(file: &Path) -> Result<Option<Manifest>, Error> {
+    match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        stored => Ok(Some(Manifest::from_stored(stored?.into())?)),
     }
 }

@@ -59,8 +59,7 @@ async fn send_once(
     destination: &Destination,
 ) -> Result<SavedRecording, contrail_client::Error> {
     let send_chunk = async |hash: ChunkHash| {
-        let bytes = spool.saves.read(&hash.name()).await?;
-        hash.verify(&bytes)?;
+        let bytes = spool.saves.sound_chunk(hash).await?;
         destination.store.put(&hash.name().into(), bytes.into()).await?;
         spool.ledger().note_sent(hash);
         Ok(())

@@ -13,7 +13,7 @@ use contrail_machine::{InstructionCount, LINE_SIZE, Memory, PAGE_SIZE, Page, Pos
 use serde::{Deserialize, Serialize};
 
 pub(crate) use reader::CheckpointReader;
-pub(crate) use writer::CheckpointWriter;
+pub(crate) use writer::{CheckpointEncoder, CheckpointWriter};
 
 use crate::{Error, state_hash::StateHash};
 

@@ -24,6 +24,7 @@ mod lineage;
 mod manifest;
 mod maps;
 mod memo;
+mod mending;
 mod needle;
 mod prefix;
 mod recorder;

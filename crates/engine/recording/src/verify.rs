@@ -74,6 +74,20 @@ impl Recording {
         self.run_tasks(vec![check.0], NonZeroUsize::MIN, &|_| {})
     }
 
+    /// Reads every output. It gives up once `check` fails.
+    pub(crate) fn hash_outputs(
+        &self,
+        check: impl Fn() -> Result<(), Error>,
+    ) -> Result<[u8; 32], Error> {
+        let (mut reader, mut hasher) = (self.log_reader(Side::Outputs), Sha256::new());
+        reader.seek(0..u64::MAX);
+        while reader.offset() < self.facts().output_bytes {
+            hasher.update(reader.read_some(usize::MAX)?);
+            check()?;
+        }
+        Ok(hasher.finalize().into())
+    }
+
     fn run_tasks(
         &self,
         tasks: Vec<Task>,
@@ -189,14 +203,8 @@ impl Verification<'_> {
     }
 
     fn check_output_hash(&self) -> Result<(), Error> {
-        let contents = self.recording.contents();
-        let (mut reader, mut hasher) = (self.recording.log_reader(Side::Outputs), Sha256::new());
-        reader.seek(0..u64::MAX);
-        while reader.offset() < contents.outputs.bytes.len() {
-            hasher.update(reader.read_some(usize::MAX)?);
-            self.check()?;
-        }
-        if hasher.finalize()[..] != contents.output_sha256 {
+        if self.recording.hash_outputs(|| self.check())? != self.recording.contents().output_sha256
+        {
             return Err(Error::damaged("the manifest", "has the wrong SHA-256 of the outputs"));
         }
         Ok(())

@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use crate::{
+    finding::Home,
     local::{Jobs, Resources},
     output, progress,
-    sandbox::Sandbox,
+    sandbox::{Sandbox, restore_checkpoints},
     target::Target,
     words,
 };
@@ -22,10 +23,13 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let resources = &Resources::with_jobs(arguments.jobs);
+    if let Home::Folder(folder) = arguments.target.home().await? {
+        restore_checkpoints(&folder, resources).await?;
+    }
     let recording = arguments.target.open().await?;
     let (instructions, started) = (recording.span().len(), Instant::now());
     let bar = progress::bar("replaying", Some(instructions));
-    let resources = &Resources::with_jobs(arguments.jobs);
     Sandbox { recording: &recording, resources }.verify(|more| bar.inc(more)).await?;
     drop(bar);
     let seconds = started.elapsed().as_secs_f64();

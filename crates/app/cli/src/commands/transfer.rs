@@ -12,8 +12,10 @@ use crate::{
     cluster,
     cluster::Cluster,
     exit::bad_input,
+    local::Resources,
     output, progress,
     recording_folder::RecordingFolder,
+    sandbox::restore_checkpoints,
     spooling::{SpoolRoot, mention_leftover},
     values,
 };
@@ -60,6 +62,7 @@ pub(crate) async fn upload(upload: Upload) -> anyhow::Result<()> {
 impl Upload {
     async fn send_recording(&self, folder: &Path) -> anyhow::Result<()> {
         let client = self.cluster.lasting_client()?;
+        restore_checkpoints(folder, &Resources::default()).await?;
         let source =
             contrail_recording::existing_folder(folder).with_context(|| uploading(folder))?;
         let own_name = || Some(folder.canonicalize().ok()?.file_name()?.display().to_string());

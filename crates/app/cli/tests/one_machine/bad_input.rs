@@ -148,3 +148,14 @@ fn too_little_memory_is_an_error_and_not_a_short_answer() {
         assert_eq!(folder.fails(&format!("{query} --memory 1MiB"), FAILURE, &["--memory"]), "");
     }
 }
+
+#[test]
+fn a_replay_puts_back_the_checkpoints_that_a_folder_has_lost() {
+    let folder = Folder::with_guest(&Guest::random(1, 1000));
+    folder.ok(&format!("{RECORD} --checkpoint-every 100 --continuous && cp -r rec whole"));
+    let recording = contrail_recording::Recording::open_folder(&folder.path("rec")).unwrap();
+    for chunk in &recording.manifest().checkpoint_chunks()[1..4] {
+        fs::remove_file(folder.path("rec").join(chunk.name())).unwrap();
+    }
+    folder.ok("contrail replay rec && diff -r rec/chunks whole/chunks");
+}

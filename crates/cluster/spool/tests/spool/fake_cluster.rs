@@ -65,6 +65,7 @@ impl FakeCluster {
             .route("/v1/uploads/{upload}/manifest", put(put_manifest))
             .route("/v1/recordings", get(list))
             .route("/v1/recordings/{id}/chunks/{hash}", get(get_chunk))
+            .route("/v1/recordings/{id}/claim", get(get_claim))
             .route("/v1/recordings/{id}/manifest", get(get_manifest))
             .layer(DefaultBodyLimit::disable())
             .with_state(self.clone());
@@ -163,6 +164,11 @@ async fn put_manifest(
 
 async fn list(State(cluster): State<FakeCluster>) -> Reply {
     Ok(Json(json!({ "recordings": Vec::from_iter(cluster.admit()?.newest.as_deref().map(claim)) })))
+}
+
+async fn get_claim(State(cluster): State<FakeCluster>, Path(id): Path<RecordingId>) -> Reply {
+    let found = cluster.admit()?.manifests.get(&id).map(|manifest| Json(claim(manifest)));
+    found.ok_or(ApiError::new(ErrorCode::UnknownRecording, "no recording"))
 }
 
 async fn get_chunk(

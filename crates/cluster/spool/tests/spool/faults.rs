@@ -90,17 +90,6 @@ fn the_spool_of_a_damaged_run_does_not_grow_and_stays_until_the_run_is_acknowled
 }
 
 #[test]
-fn a_spool_that_has_lost_its_manifest_is_kept() {
-    let mut site = Site::new();
-    let mut script = Script::of([Message(9)]);
-    script.record(site.spool().store(), &rare_checkpoints(), site.saving(false)).unwrap();
-    let chunks = chunks_in(&site.path);
-    fs::remove_file(site.path.join("manifest")).unwrap();
-    site.send_leftover().unwrap_err();
-    assert_eq!(chunks_in(&site.path), chunks);
-}
-
-#[test]
 fn the_spool_of_a_recorder_that_was_killed_before_its_first_save_is_removed() {
     let mut site = Site::new();
     let has_program = then(|| eventually(|| !chunks_in(&site.path).is_empty()));

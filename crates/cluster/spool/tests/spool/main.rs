@@ -1,5 +1,6 @@
 //! The real recorder, spool and sender, with scripted traffic and a fake cluster.
 
+mod damage;
 mod fake_cluster;
 mod faults;
 mod random_runs;

@@ -32,6 +32,11 @@ pub(crate) struct CheckpointWriter {
     before_last: Option<Mark>,
 }
 
+/// Gives the bytes that a [`CheckpointWriter`] has stored, from a replay.
+pub(crate) struct CheckpointEncoder {
+    previous: Snapshot,
+}
+
 impl CheckpointWriter {
     pub(crate) fn new(program: Arc<Program>) -> Result<CheckpointWriter, Error> {
         let previous = Machine::new(program, Memory::new().map_err(Error::host)?).memory;
@@ -88,15 +93,10 @@ impl CheckpointWriter {
         if is_key {
             self.stream.cut(uploader)?;
         }
-        self.stream.write(&[cpu.len() as u8], uploader)?;
-        self.stream.write(&cpu, uploader)?;
-        if let Some(pieces) = delta {
-            pieces.into_iter().try_for_each(|piece| self.stream.write(piece, uploader))?;
-            self.chain_allowance -= self.stream.len() - start;
-        } else {
-            write_key(memory, &mut self.stream, uploader)?;
-            self.chain_allowance = chain_allowance(self.stream.len() - start);
-        }
+        encode(&cpu, delta, memory, |bytes| self.stream.write(bytes, uploader))?;
+        let size = self.stream.len() - start;
+        self.chain_allowance =
+            if is_key { chain_allowance(size) } else { self.chain_allowance - size };
         if self.stream.pending().len() >= MIN_CHUNK_BYTES {
             self.stream.cut(uploader)?;
         }
@@ -131,22 +131,51 @@ impl CheckpointWriter {
     }
 }
 
-fn write_key(
+impl CheckpointEncoder {
+    /// `machine` is at a checkpoint, or at the start of its run.
+    pub(crate) fn after(machine: &Machine) -> CheckpointEncoder {
+        CheckpointEncoder { previous: Snapshot::of(&machine.memory) }
+    }
+
+    /// `machine` has come to the next checkpoint.
+    pub(crate) fn encode(
+        &mut self,
+        machine: &Machine,
+        is_key: bool,
+        write: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (memory, mut pages) = (&machine.memory, machine.memory.used_pages().to_vec());
+        pages.sort_unstable();
+        let allowance = if is_key { 0 } else { usize::MAX };
+        let delta = self.previous.catch_up(memory, &pages, &mut StateHasher::default(), allowance);
+        let cpu = postcard::to_stdvec(&machine.cpu).expect("numbers always encode");
+        encode(&cpu, delta.filter(|_| !is_key), memory, write)
+    }
+}
+
+/// Without a `delta`, the checkpoint is a key.
+fn encode(
+    cpu: &[u8],
+    delta: Option<Vec<&[u8]>>,
     memory: &Memory,
-    stream: &mut StreamWriter,
-    uploader: &mut Uploader,
+    mut write: impl FnMut(&[u8]) -> Result<(), Error>,
 ) -> Result<(), Error> {
+    write(&[cpu.len() as u8])?;
+    write(cpu)?;
+    if let Some(pieces) = delta {
+        return pieces.into_iter().try_for_each(write);
+    }
     let mut pages = memory.used_pages().to_vec();
     pages.retain(|page| memory.is_writable(page.address(), PAGE_SIZE as u32));
     pages.sort_unstable();
     for page in pages {
         let lines = lines(memory, page);
         let mask = differing_lines(lines, &[[0; LINE_SIZE]; _]);
-        stream.write(&page_header(page, mask), uploader)?;
+        write(&page_header(page, mask))?;
         if mask == u64::MAX {
-            stream.write(lines.as_flattened(), uploader)?;
+            write(lines.as_flattened())?;
         } else {
-            set_bits(mask).try_for_each(|line| stream.write(&lines[line], uploader))?;
+            set_bits(mask).try_for_each(|line| write(&lines[line]))?;
         }
     }
     Ok(())

@@ -5,6 +5,7 @@ mod continuous;
 mod failures;
 mod index;
 mod maps;
+mod mending;
 mod older_formats;
 mod retention;
 mod round_trip;
