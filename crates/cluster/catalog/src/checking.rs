@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use contrail_etcd::{DeleteOptions, PutOptions, TxnOp};
-use contrail_recording::{Chunk, ChunkHash, MAX_CHUNK_BYTES};
+use contrail_recording::{Chunk, ChunkHash, ChunkSet, MAX_CHUNK_BYTES};
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,6 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::state::{Seen, check_key, checks_key, encode};
-use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId};
 
 /// How long one request goes on hashing.
@@ -65,13 +64,13 @@ impl Catalog {
         &self,
         upload: UploadId,
         folder: UploadId,
-        contents: &Contents,
+        chunks: &ChunkSet,
     ) -> Result<(), Error> {
-        let (key, total) = (check_key(upload, folder), contents.chunks.len());
+        let (key, total) = (check_key(upload, folder), chunks.len());
         let mut progress = self.progress(&key).await?;
         let is_done = |chunk: &Chunk| Some(chunk.hash.0) <= progress.sound_through;
-        let done = contents.chunks.iter().take_while(is_done).count();
-        let hash_at = |place| contents.chunks.get(done + place).hash;
+        let done = chunks.iter().take_while(is_done).count();
+        let hash_at = |place| chunks.get(done + place).hash;
         let copy = (upload != folder).then_some(upload);
         let verdicts = self.take_step(folder, copy, total - done, MAX_CHUNK_BYTES, hash_at).await?;
         progress.advance(hash_at, &verdicts);

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use contrail_settings::{Fullness, Limits};
+use futures::TryFutureExt;
 
-use crate::state::{CLEANER_KEY, Folder, Seen, Stage};
+use crate::state::{CLEANER_KEY, Folder, Seen, Stage, refused_key};
 use crate::{Catalog, Error, Findings, STEPS_PER_KEPT_PAST, UploadId, layout};
 
 /// A round lists the store, which is too dear to do much more often.
@@ -15,11 +16,16 @@ const ROUND_MAX: Duration = Duration::from_secs(600);
 /// etcd grants no shorter lease.
 const ROUND_MIN: Duration = Duration::from_secs(2);
 const ROUNDS_UNTIL_ABANDONED_MIN: u32 = 4;
+const REFUSAL_GRACE: Duration = Duration::from_secs(10);
 
 impl Catalog {
     /// Takes turns with the other nodes at [`Catalog::clean`], [`Catalog::expire`] and
     /// [`Catalog::expire_pasts`]. Never returns.
     pub async fn keep_clean(self, limits: Limits) {
+        tokio::join!(self.watch_space(), self.take_turns_at_cleaning(limits));
+    }
+
+    async fn take_turns_at_cleaning(&self, limits: Limits) {
         let abandoned_after = Duration::from_secs(limits.abandoned_upload_seconds);
         let retention = limits.recording_retention_seconds.map(Duration::from_secs);
         let kept_past = limits.kept_past_seconds.map(Duration::from_secs);
@@ -93,6 +99,28 @@ impl Catalog {
             self.change_past(name, |past| past.was_seen_ended = true).await?;
         }
         Ok(())
+    }
+
+    /// For an upload that the store had no room for, and whose sender has given up. Nobody can see or
+    /// delete its chunks, so they must not keep the store full for a day.
+    pub(crate) fn abandon_if_in_the_way(&self, name: UploadId) {
+        let catalog = self.clone();
+        let abandon = async move {
+            // Its sender is first to hear the true reason, for each chunk that is under way.
+            if catalog.take_turn(&refused_key(name), REFUSAL_GRACE).await? {
+                tokio::time::sleep(REFUSAL_GRACE).await;
+                if let Some(folder) =
+                    catalog.folder(name).await?.filter(|it| it.value.stage.is_open())
+                    && catalog.is_in_the_way(name).await?
+                {
+                    catalog.abandon(name, &folder).await?;
+                }
+            }
+            Ok::<(), Error>(())
+        };
+        tokio::spawn(abandon.inspect_err(move |error| {
+            tracing::warn!(%error, upload = %name, "leaving a refused upload to the cleaner");
+        }));
     }
 
     async fn abandon(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {

@@ -23,7 +23,7 @@ use crate::turns::Turn;
 use crate::uploading::Contents;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Length, UploadId};
 
-/// More than any recorder saves.
+/// Of one run, even an administrator's, unless `lengths_per_user` is more.
 const LENGTHS_MAX: u64 = 1 << 17;
 /// etcd allows 128 operations in a transaction, and a length has up to three keys.
 const LENGTHS_AT_ONCE: usize = 40;
@@ -46,8 +46,10 @@ impl Catalog {
         contents: &Contents,
     ) -> Result<Option<Entry>, Error> {
         let new_chunks = self.new_chunks(upload, &own.value, contents).await?;
-        if self.count_lengths(upload).await? >= LENGTHS_MAX {
-            return Err(Error::BadManifest(format!("a run has at most {LENGTHS_MAX} lengths")));
+        let is_needed = own.value.needs_for_expiry(contents.manifest.facts());
+        let most = self.quota.lengths.max(LENGTHS_MAX);
+        if !is_needed && self.count_lengths(upload).await? >= most {
+            return Err(Error::BadManifest(format!("a run has at most {most} lengths")));
         }
         self.check_writable(upload).await?;
         self.check_chunks(upload, &new_chunks).await?;
@@ -238,9 +240,36 @@ impl Catalog {
     pub(crate) async fn manifests_in(&self, folder: UploadId) -> Result<Vec<Path>, Error> {
         // A manifest is removed only once a longer one is stored, so the final one is sought last.
         let mut paths = self.paths_under(&folder.growing_manifests()).await?;
+        paths.extend(self.unlisted_manifest(folder, &paths).await?);
+        paths.sort();
         paths.extend(self.size(&folder.manifest()).await?.map(|_| folder.manifest()));
         paths.reverse();
         Ok(paths)
+    }
+
+    /// A listing is no snapshot: beside a save, it can miss both the old manifest and the new. So this asks
+    /// for that of etcd's newest length by name. It is removed only once etcd has a later one.
+    async fn unlisted_manifest(
+        &self,
+        folder: UploadId,
+        listed: &[Path],
+    ) -> Result<Option<Path>, Error> {
+        let mut absent = None;
+        for _ in 0..ATTEMPTS_MAX {
+            let newest = self.folder(folder).await?.and_then(|seen| seen.value.newest);
+            let newest = newest.filter(|newest| newest.prefix.is_some());
+            let Some(path) = newest.map(|newest| folder.growing_manifest(&newest)) else {
+                return Ok(None);
+            };
+            if listed.contains(&path) || absent.as_ref() == Some(&path) {
+                return Ok(None);
+            }
+            if self.head(&path).await?.is_some() {
+                return Ok(Some(path));
+            }
+            absent = Some(path);
+        }
+        Err(Error::Contended)
     }
 
     pub(crate) async fn count_lengths(&self, folder: UploadId) -> Result<u64, Error> {

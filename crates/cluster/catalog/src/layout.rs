@@ -16,7 +16,7 @@
 //! labels/UPLOAD/VERSION                      its label, from the time that it is saved
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
-//! deleted/UPLOAD                             a tombstone
+//! deleted/UPLOAD                             a tombstone, which says whether the upload had been saved
 //! marks/TIME-NUMBER                          what etcd must have, or else it has lost writes
 //! revocations/TOKEN.EXPIRY.TIME              a token that is revoked or signed out
 //! derived/RECORDING/...                      caches computed from a recording

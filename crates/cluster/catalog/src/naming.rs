@@ -4,10 +4,12 @@
 //! other claim that asks for the name gets a suffix, which is made from the claim's ID and never passes on.
 
 use contrail_etcd::{Compare, TxnOp};
-use contrail_recording::RecordingId;
 
-use crate::state::{Folder, Seen, absent, name_key, number_after, put};
+use crate::state::{Folder, Seen, absent, name_key, number_after, put, unix_milliseconds};
+use crate::uploading::Contents;
 use crate::{Catalog, Entry, Error, Label, UploadId};
+
+const CLOCK_ERROR_MILLISECONDS_MAX: u64 = 20_000;
 
 /// The part of the transaction that saves a new claim which gives the claim its name.
 pub(crate) struct Naming {
@@ -19,12 +21,12 @@ pub(crate) struct Naming {
 }
 
 impl Catalog {
-    /// For an open folder that is to be saved at the length `id`.
+    /// For an open folder that is to be saved with `contents`.
     pub(crate) async fn name_claim(
         &self,
         upload: UploadId,
         folder: &Folder,
-        id: RecordingId,
+        contents: &Contents,
     ) -> Result<Naming, Error> {
         let (mut label, wanted) = (folder.label.clone(), name_key(&folder.label.name));
         let holder =
@@ -33,7 +35,7 @@ impl Catalog {
             && let Some(seen) = self.current_folder_of(&label.owner, holder.value).await?
             && let Some(mut older) = seen.value.entry(holder.value)
             && older.label.name == label.name
-            && self.supersedes(folder, id, &older).await?
+            && self.supersedes(folder, contents, &older).await?
         {
             let version = number_after(older.label.version);
             older.label =
@@ -73,7 +75,7 @@ impl Catalog {
     async fn supersedes(
         &self,
         new: &Folder,
-        id: RecordingId,
+        contents: &Contents,
         holder: &Entry,
     ) -> Result<bool, Error> {
         let is_in_line = |claim: &Entry| {
@@ -83,9 +85,22 @@ impl Catalog {
             return Ok(false);
         }
         // A copy of one length of a run is no newer run. Runs that only begin alike can still grow.
-        let is_copy =
-            !new.can_grow() && self.claims(id).await?.iter().any(|(claim, _)| is_in_line(claim));
-        Ok(!is_copy)
+        if new.can_grow() {
+            return Ok(true);
+        }
+        if self.claims(contents.id).await?.iter().any(|(claim, _)| is_in_line(claim)) {
+            return Ok(false);
+        }
+        if !new.is_spooled && contents.manifest.prefix().is_some() {
+            for (run, folder) in self.folders().await? {
+                if folder.value.entry(run).is_some_and(|claim| is_in_line(&claim))
+                    && self.newest_beyond(run, &folder.value, contents).await?.is_some()
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// The label, with a suffix on its name if that is taken. A name that was given once is taken only
@@ -109,6 +124,16 @@ impl Catalog {
 }
 
 impl Label {
+    /// When a run started by this host's clock, if it `started` then by a clock that now says `sent`. All
+    /// are in milliseconds since 1970. A small difference may be the request's delay, and changes nothing.
+    pub fn start_by_own_clock(started: u64, sent: u64) -> u64 {
+        let now = unix_milliseconds();
+        match now.abs_diff(sent) > CLOCK_ERROR_MILLISECONDS_MAX {
+            true => now.saturating_sub(sent.saturating_sub(started)),
+            false => started,
+        }
+    }
+
     /// In milliseconds since 1970.
     pub(crate) fn started(&self) -> u64 {
         self.started_unix_milliseconds.unwrap_or(self.uploaded_unix_seconds.saturating_mul(1000))

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use contrail_etcd::{Txn, TxnOp};
 use contrail_machine::InstructionCount;
-use contrail_recording::{ChunkHash, Manifest, Prefix, RecordingId};
+use contrail_recording::{ChunkHash, Facts, Manifest, Prefix, RecordingId};
 use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
@@ -76,6 +76,30 @@ enum Expiry {
 impl Past {
     pub(crate) fn is_blank(&self) -> bool {
         *self == Past::default()
+    }
+}
+
+impl Folder {
+    /// Whether the run has an old part, which can expire only once a length has been saved without it.
+    pub(crate) fn awaits_expiry(&self) -> bool {
+        self.is_old_up_to(|newest| InstructionCount(newest.start.instructions.0 + 1))
+    }
+
+    /// Whether no quota may keep a further length out, since the run's old part could then never expire.
+    pub(crate) fn needs_for_expiry(&self, length: &Facts) -> bool {
+        let begins_later =
+            self.newest.iter().any(|it| it.facts.start.instructions < length.start.instructions);
+        begins_later && self.awaits_expiry()
+    }
+
+    /// Whether all that is saved of the run is old. A later length can begin only at a key that is saved.
+    pub(crate) fn is_all_old(&self) -> bool {
+        self.is_old_up_to(|newest| newest.instructions)
+    }
+
+    fn is_old_up_to(&self, moment: impl Fn(&Facts) -> InstructionCount) -> bool {
+        let is_old = self.newest.iter().any(|it| moment(&it.facts) <= self.past.ages.old_before);
+        is_old && self.can_grow() && !self.label.is_held
     }
 }
 

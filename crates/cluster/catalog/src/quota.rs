@@ -65,7 +65,8 @@ impl Catalog {
         }
     }
 
-    /// For a manifest that is to be saved in a folder. A repeat, and the end of a run, always fit.
+    /// For a manifest that is to be saved in a folder. A repeat, the end of a run, and a length without
+    /// which nothing could expire, always fit.
     pub(crate) async fn check_room_for_manifest(
         &self,
         user: &User,
@@ -91,7 +92,10 @@ impl Catalog {
                 return Err(Error::OverQuota(reason));
             }
         }
-        if is_length { self.check_room_for_length(user, upload, folder).await } else { Ok(()) }
+        if !is_length || folder.needs_for_expiry(contents.manifest.facts()) || folder.is_all_old() {
+            return Ok(());
+        }
+        self.check_room_for_length(user, upload, folder).await
     }
 
     /// For a new upload. `own` is all the user's folders. Deleting one is never refused, so each

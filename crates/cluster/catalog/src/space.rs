@@ -1,11 +1,12 @@
 //! Keeps the store from filling up, so that deleting always works.
 //!
 //! Every large write first asks [`Catalog::admit_write`], which goes by the storage daemons' latest
-//! reports: see [`Fullness`] for who is refused when. A store that sends no reports is never
+//! reports: see [`Fullness`] for who is refused when. A store that has never sent a report is never
 //! full, unless it says so itself.
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use object_store::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::state::Stage;
-use crate::{Catalog, Error};
+use crate::{Catalog, Error, UploadId};
 
 /// How long a node goes by the reports that it has read.
 const READING_LIFETIME: Duration = Duration::from_millis(500);
@@ -36,10 +37,16 @@ const REPORT_LAG: Duration = Duration::from_secs(3);
 const PARTS_OF_ROOM_MIN: i64 = 8;
 /// Counting the nodes takes etcd longer the more there are.
 const NODE_COUNT_LIFETIME: Duration = Duration::from_secs(10);
+/// By then the copies of a dead daemon are taken to have been made anew.
+const RECOVERY_TIME_MAX: Duration = Duration::from_secs(6 * 3600);
+/// An idle node reads the reports this often, so that it knows how full the store was before a loss.
+const WATCH_PERIOD: Duration = Duration::from_secs(10);
 const CEPH_FULL_RATIO: f64 = 0.95;
 const PACING_PAUSE: Duration = Duration::from_millis(100);
 /// A user who holds more than this part of the store is large.
 const LARGE_USER_PART: f64 = 0.1;
+/// The same for one upload. It is one step of [`Fullness`].
+const LARGE_UPLOAD_PART: f64 = 0.05;
 /// What the store takes for even the smallest object: a block, and its entries in the indexes.
 const OBJECT_BYTES_MIN: u64 = 8 << 10;
 const SMALL_ANSWER_BYTES_MAX: u64 = 64 << 10;
@@ -49,10 +56,21 @@ const USERS_CACHED_MAX: u64 = 1024;
 #[derive(Debug)]
 pub(crate) struct SpaceTracker {
     reading: Mutex<Option<(Instant, Option<Space>)>>,
+    last_whole: Mutex<Option<WholeReading>>,
+    /// Set while a store that has sent reports sends none.
+    is_silent: AtomicBool,
     node_count: Mutex<Option<(Instant, i64)>>,
     /// The times and sizes of this node's writes within [`REPORT_LAG`].
     unreported: Mutex<VecDeque<(Instant, u64)>>,
     bytes_by_user: moka::future::Cache<String, u64>,
+}
+
+/// The reports at a time when they counted every copy.
+#[derive(Clone, Copy, Debug)]
+struct WholeReading {
+    time: Instant,
+    daemons: usize,
+    space: Space,
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +82,8 @@ pub(crate) enum Purpose {
     Upload {
         owner: String,
     },
+    /// A part of the length that lets a run's old part expire.
+    Expiry,
 }
 
 /// The catalog's store, with [`Catalog::admit_write`] before each put.
@@ -78,10 +98,31 @@ impl SpaceTracker {
         let users = moka::future::Cache::builder().max_capacity(USERS_CACHED_MAX);
         SpaceTracker {
             reading: Mutex::default(),
+            last_whole: Mutex::default(),
+            is_silent: AtomicBool::default(),
             node_count: Mutex::default(),
             unreported: Mutex::default(),
             bytes_by_user: users.time_to_live(READING_LIFETIME).build(),
         }
+    }
+
+    /// A daemon whose report is missing is late or dead. Either way its copies are counted nowhere until
+    /// it reports again or they have been made anew, and the store is no emptier for that.
+    fn judge(&self, reports: &[SpaceReport]) -> Option<Space> {
+        let mut last_whole = self.last_whole.lock().expect("no holder panics");
+        self.is_silent.store(reports.is_empty() && last_whole.is_some(), Ordering::Relaxed);
+        let Some(space) = Space::of(reports) else { return last_whole.map(|whole| whole.space) };
+        if let Some(whole) = *last_whole
+            && reports.len() < whole.daemons
+            && space.used_ratio < whole.space.used_ratio
+            && whole.time.elapsed() < RECOVERY_TIME_MAX
+        {
+            // Any further fall is that of deletions.
+            let at_most = space.used_ratio * whole.daemons as f64 / reports.len() as f64;
+            return Some(Space { used_ratio: whole.space.used_ratio.min(at_most), ..space });
+        }
+        *last_whole = Some(WholeReading { time: Instant::now(), daemons: reports.len(), space });
+        Some(space)
     }
 
     /// False if the write must wait until the reports show this node's earlier ones.
@@ -100,7 +141,15 @@ impl SpaceTracker {
 }
 
 impl Catalog {
-    /// `None` if no storage daemon reports.
+    /// Never returns.
+    pub(crate) async fn watch_space(&self) {
+        loop {
+            self.space().await;
+            sleep(WATCH_PERIOD).await;
+        }
+    }
+
+    /// `None` if no storage daemon has ever reported.
     pub async fn space(&self) -> Option<Space> {
         // No lock is held while etcd is asked, so that a request that stands still holds up no other.
         let reading = || self.space.reading.lock().expect("no holder panics");
@@ -146,7 +195,7 @@ impl Catalog {
         if !reports.is_empty() {
             self.count_nodes().await?;
         }
-        Ok(Space::of(&reports))
+        Ok(self.space.judge(&reports))
     }
 
     async fn count_nodes(&self) -> Result<(), Error> {
@@ -161,6 +210,11 @@ impl Catalog {
 
     pub(crate) async fn admit_write(&self, purpose: &Purpose, bytes: u64) -> Result<(), Error> {
         while let Some(space) = self.space().await {
+            if matches!(purpose, Purpose::Upload { .. })
+                && self.space.is_silent.load(Ordering::Relaxed)
+            {
+                return Err(Error::NotDurable("no storage machine says how full it is".into()));
+            }
             if space.fullness() >= Fullness::NoCaches {
                 let is_reclaiming = self.evict_derived(space).await?;
                 match self.refusal(space, purpose, bytes).await? {
@@ -188,7 +242,7 @@ impl Catalog {
         let limit = match purpose {
             Purpose::Derived => Fullness::NoCaches,
             Purpose::Answer if bytes > SMALL_ANSWER_BYTES_MAX => Fullness::NoLargeAnswers,
-            Purpose::Answer | Purpose::OwedAnswer => Fullness::NoWrites,
+            Purpose::Answer | Purpose::OwedAnswer | Purpose::Expiry => Fullness::NoWrites,
             Purpose::Upload { .. } => Fullness::NoUploads,
         };
         let percent = 100.0 * space.used_ratio;
@@ -210,6 +264,19 @@ impl Catalog {
         Ok(None)
     }
 
+    /// Whether the store is short of room, and this one folder holds a large part of it.
+    pub(crate) async fn is_in_the_way(&self, name: UploadId) -> Result<bool, Error> {
+        let space = self.space().await.filter(|space| space.fullness() >= Fullness::NoCaches);
+        let Some(space) = space else { return Ok(false) };
+        Ok(self.bytes_in(name).await? as f64 > LARGE_UPLOAD_PART * space.capacity_bytes as f64)
+    }
+
+    async fn bytes_in(&self, name: UploadId) -> Result<u64, Error> {
+        let objects = self.store.list(Some(&name.folder()));
+        let sizes = objects.map_ok(|object| object.size.max(OBJECT_BYTES_MIN));
+        Ok(sizes.try_fold(0, async |sum, size| Ok(sum + size)).await?)
+    }
+
     /// Unfinished uploads count too, and so does what is deleted but kept for the owner's queries.
     async fn bytes_held_by(&self, owner: &str) -> Result<u64, Error> {
         if let Some(bytes) = self.space.bytes_by_user.get(owner).await {
@@ -227,11 +294,7 @@ impl Catalog {
                 Some(newest) if folder.recording == Some(newest.id) && !has_tails => {
                     newest.stored_bytes.max(newest.chunks * OBJECT_BYTES_MIN)
                 }
-                _ => {
-                    let objects = self.store.list(Some(&name.folder()));
-                    let sizes = objects.map_ok(|object| object.size.max(OBJECT_BYTES_MIN));
-                    sizes.try_fold(0, async |sum, size| Ok(sum + size)).await?
-                }
+                _ => self.bytes_in(name).await?,
             };
         }
         self.space.bytes_by_user.insert(owner.into(), bytes).await;

@@ -42,6 +42,8 @@ const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
 const ADDITIONS: &str = "/contrail/catalog/additions/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
 const CHECKS: &str = "/contrail/catalog/checks/";
+/// `UPLOAD`: nothing, under a lease. A node is about to look whether the upload keeps the store full.
+const REFUSED: &str = "/contrail/catalog/refused/";
 /// `MARK`: nothing. See [`crate::marks`].
 pub(crate) const MARKS: &str = "/contrail/catalog/marks/";
 pub(crate) const NEWEST_MARK_KEY: &str = "/contrail/catalog/newest-mark";
@@ -545,6 +547,10 @@ pub(crate) fn checks_key(upload: UploadId) -> String {
 
 pub(crate) fn check_key(upload: UploadId, folder: UploadId) -> String {
     format!("{CHECKS}{upload}/{folder}")
+}
+
+pub(crate) fn refused_key(upload: UploadId) -> String {
+    format!("{REFUSED}{upload}")
 }
 
 pub(crate) fn name_key(name: &str) -> String {

@@ -1,5 +1,7 @@
 //! From the first chunk to the acknowledgement.
 
+mod mending;
+
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -180,6 +182,18 @@ impl Catalog {
         claimed: ChunkHash,
         chunk: Bytes,
     ) -> Result<(), Error> {
+        self.put_chunk_for(upload, user, claimed, chunk, false).await
+    }
+
+    /// The same for a recorder that says whether the chunk's length `makes_room`, by lacking the run's old part.
+    pub async fn put_chunk_for(
+        &self,
+        upload: UploadId,
+        user: &User,
+        claimed: ChunkHash,
+        chunk: Bytes,
+        makes_room: bool,
+    ) -> Result<(), Error> {
         let (folder, ()) = tokio::try_join!(self.admit(upload, user), self.check_durability())?;
         let actual = ChunkHash::of(&chunk);
         if actual != claimed {
@@ -197,8 +211,17 @@ impl Catalog {
                 Err(error) => return Err(error),
             }
         }
-        self.admit_write(&Purpose::Upload { owner: folder.label.owner }, chunk.len() as u64)
-            .await?;
+        let purpose = match makes_room && folder.awaits_expiry() {
+            true => Purpose::Expiry,
+            false => Purpose::Upload { owner: folder.label.owner },
+        };
+        let admission = self.admit_write(&purpose, chunk.len() as u64).await;
+        // A spool's sender goes on trying, and would only send it all again.
+        if matches!(admission, Err(Error::Full(_))) && folder.stage.is_open() && !folder.is_spooled
+        {
+            self.abandon_if_in_the_way(upload);
+        }
+        admission?;
         self.store.put(&upload.chunk(actual), chunk.into()).await?;
         Ok(())
     }
@@ -243,7 +266,10 @@ impl Catalog {
             // To save a final manifest again hashes all of its chunks anyway.
             let has_ended = folder.recording == Some(contents.id) && folder.ends_at(contents.id);
             if folder.stage != Stage::Saved || folder.can_grow() {
-                let purpose = Purpose::Upload { owner: folder.label.owner };
+                let purpose = match folder.needs_for_expiry(contents.manifest.facts()) {
+                    true => Purpose::Expiry,
+                    false => Purpose::Upload { owner: folder.label.owner },
+                };
                 self.admit_write(&purpose, contents.manifest.stored().len() as u64).await?;
             }
             let entry = self.save(upload, user, &contents, ends_run).await?;
@@ -395,7 +421,7 @@ impl Catalog {
         }
         if has_old_chunks {
             self.check_listed(upload, contents).await?;
-            self.finish_check(upload, upload, contents).await?;
+            self.finish_check(upload, upload, &contents.chunks).await?;
         }
         if !own.value.has_grown {
             self.mend_runs(upload, &label.owner, contents).await?;
@@ -438,48 +464,6 @@ impl Catalog {
         self.check_chunks(upload, &self.new_chunks(upload, folder, contents).await?).await?;
         self.store.put(&upload.manifest(), contents.manifest.stored().clone().into()).await?;
         Ok(())
-    }
-
-    /// A copy of one length of a run becomes a claim of its own. But the run's other lengths can be
-    /// read only from the run's folder, so that is mended too.
-    async fn mend_runs(
-        &self,
-        copy: UploadId,
-        owner: &str,
-        contents: &Contents,
-    ) -> Result<(), Error> {
-        for (entry, folder) in self.claims(contents.id).await? {
-            if folder.value.has_grown && entry.label.owner == owner && entry.folder != copy {
-                self.check_listed(copy, contents).await?;
-                self.finish_check(copy, entry.folder, contents).await?;
-            }
-        }
-        // A rebuild enters no length of a run that lacks a chunk, so only the store knows those.
-        for (name, folder) in self.folders().await? {
-            let Folder { stage, may_be_acknowledged, label, .. } = &folder.value;
-            let is_left_out = stage.is_open() && *may_be_acknowledged && label.owner == owner;
-            if is_left_out && name != copy && self.stores_length(name, contents).await? {
-                self.check_listed(copy, contents).await?;
-                self.finish_check(copy, name, contents).await?;
-                // It may lack a later chunk too, which is no reason to refuse the copy.
-                if let Err(error @ (Error::Store(_) | Error::Etcd(_))) = self.restore(name).await {
-                    return Err(error);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether by the store's word `contents` is a length of a continuous run in `folder`, or its end.
-    async fn stores_length(&self, folder: UploadId, contents: &Contents) -> Result<bool, Error> {
-        if self.head(&folder.length(contents.id)).await?.is_some() {
-            return Ok(true);
-        }
-        if self.paths_under(&folder.lengths()).await?.is_empty() {
-            return Ok(false);
-        }
-        let end = self.read_in_turn(&folder.manifest(), &mut contents.turn.for_second()).await?;
-        Ok(end.is_some_and(|end| end == contents.manifest.stored()))
     }
 
     /// etcd lets a folder have one final manifest, but may have forgotten that it has one already.
@@ -548,7 +532,7 @@ impl Catalog {
     ) -> Result<(), Error> {
         let folder = self.reconcile(saved).await?.ok_or(Error::UnknownUpload(saved))?;
         let mend = async {
-            self.finish_check(copy, saved, contents).await?;
+            self.finish_check(copy, saved, &contents.chunks).await?;
             let others = self.other_manifests(saved, &folder.value, contents).await?;
             self.seal(saved, contents, &others).await
         };
@@ -633,7 +617,7 @@ impl Catalog {
         let (mut conditions, mut changes) = (Vec::new(), Vec::new());
         let mut superseded = None;
         if own.value.stage.is_open() {
-            let naming = self.name_claim(upload, &saved, contents.id).await?;
+            let naming = self.name_claim(upload, &saved, contents).await?;
             // The store gets this version before the acknowledgement, so that a cleaner which took
             // the upload for abandoned can tell, whatever etcd forgets.
             saved.label = Label { version: naming.label.version.max(1), ..naming.label };

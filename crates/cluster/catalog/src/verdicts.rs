@@ -20,13 +20,15 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::layout::{self, RENEWAL_PREFIX};
-use crate::state::Folder;
+use crate::state::{Folder, Stage};
 use crate::{Catalog, Error, UploadId};
 
 /// A vote goes past its third round only while voters of both sides move in step.
 const ROUNDS_MAX: u32 = 64;
 /// The notice is written like a vote for the doom, before the first round.
 const NOTICE_ROUND: u32 = 0;
+/// The tombstone of a folder that had been saved holds this. That of an unfinished upload is empty.
+const CLAIM_EPITAPH: &str = "claim";
 
 /// How far a folder has come. Neither number ever falls, unless etcd loses writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,18 +94,31 @@ impl Catalog {
         while !self.has_tombstone(name).await? {
             let Some(vote) = notices.next() else { return Ok(Some(stored.extent)) };
             if self.verdict(name, vote.notice).await? == Verdict::Doomed {
-                self.store.put(&name.tombstone(), PutPayload::new()).await?;
+                let epitaph = if vote.notice.version > 0 { CLAIM_EPITAPH } else { "" };
+                self.store.put(&name.tombstone(), epitaph.into()).await?;
                 break;
             }
         }
         Ok(None)
     }
 
+    /// Whether the upload had become a claim, and that is gone. An abandoned upload's run is to be sent
+    /// again, but a deleted claim's is not.
+    pub async fn is_deleted_claim(&self, name: UploadId) -> Result<bool, Error> {
+        // In this order, since a folder leaves etcd only once it has its tombstone.
+        let is_being_deleted = self.folder(name).await?.is_some_and(|folder| {
+            folder.value.stage == Stage::Doomed && folder.value.label.version > 0
+        });
+        Ok(is_being_deleted
+            || self.read(&name.tombstone()).await?.is_some_and(|text| text == CLAIM_EPITAPH))
+    }
+
     /// The notice must be in the store already.
     async fn verdict(&self, name: UploadId, notice: Extent) -> Result<Verdict, Error> {
+        let first_look = self.stored_labels(name).await?.extent;
         let mut stored = self.stored_labels(name).await?;
-        let has_passed =
-            stored.extent.version > notice.version || stored.extent.renewal > notice.renewal;
+        let is_beyond = |it: Extent| it.version > notice.version || it.renewal > notice.renewal;
+        let has_passed = is_beyond(first_look) || is_beyond(stored.extent);
         let mut side = if has_passed { Verdict::Spared } else { Verdict::Doomed };
         let vote = |side, round| Vote { notice, side, round };
         for round in 1..=ROUNDS_MAX {
@@ -126,8 +141,8 @@ impl Catalog {
         Ok(())
     }
 
-    /// A label or a renewal goes only once a later one is stored, which is also listed later. So a
-    /// listing misses none for that.
+    /// A listing is no snapshot, so it can miss both a label that is being replaced and the new one. The
+    /// next listing has that.
     async fn stored_labels(&self, name: UploadId) -> Result<StoredLabels, Error> {
         let mut stored = StoredLabels::default();
         self.paths_under(&name.later_labels()).await?.iter().for_each(|path| stored.add(path));

@@ -4,14 +4,14 @@ use std::collections::HashSet;
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_api::{
-    ClaimChange, ClaimChoice, ClaimPrecondition, ErrorCode, Heartbeat, Idleness, ManifestOptions,
-    NewUpload, Readers, Rebuild, RecordingFilter, RecordingList, RetentionAdvice, SavedRecording,
-    Upload, UploadOptions,
+    ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, ErrorCode, Heartbeat, Idleness,
+    ManifestOptions, NewUpload, Readers, Rebuild, RecordingFilter, RecordingList, RetentionAdvice,
+    SavedRecording, Upload, UploadOptions,
 };
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
 use contrail_recording::{Part, PartKind, WholeObjects};
@@ -292,9 +292,13 @@ impl Client {
     }
 
     pub async fn begin_upload(&self, request: &NewUpload) -> Result<Upload, Error> {
-        let options =
-            UploadOptions { started_unix_milliseconds: request.started_unix_milliseconds };
-        self.json(|node| node.bulk(Method::POST, "/v1/uploads").query(&options).json(request)).await
+        let options = || UploadOptions {
+            started_unix_milliseconds: request.started_unix_milliseconds,
+            sent_unix_milliseconds: UNIX_EPOCH.elapsed().ok().map(|now| now.as_millis() as u64),
+            replaces: request.replaces.clone(),
+        };
+        self.json(|node| node.bulk(Method::POST, "/v1/uploads").query(&options()).json(request))
+            .await
     }
 }
 
@@ -328,6 +332,15 @@ impl Destination {
     /// Whether the latest heartbeat was refused, or reached nobody.
     pub fn has_missed_heartbeat(&self) -> bool {
         self.pulse.lock().expect("no holder panics").has_failed
+    }
+
+    /// Sends a chunk of a length that drops the run's old part. Even a full store takes that.
+    pub async fn put_to_make_room(&self, hash: ChunkHash, bytes: Bytes) -> Result<(), Error> {
+        let route = format!("/v1/uploads/{}/{}", self.upload, hash.name());
+        let options = ChunkOptions { makes_room: Some(true) };
+        let put =
+            |node: &crate::Node| node.bulk(Method::PUT, &route).query(&options).body(bytes.clone());
+        self.client.exchange(put, Response::bytes).await.map(drop)
     }
 
     /// Reads a chunk of a length back. False if the store has lost or damaged it.

@@ -87,7 +87,7 @@ impl ClusterMarks {
         overlap(&self.authorities, &other.authorities) && overlap(&self.nodes, &other.nodes)
     }
 
-    /// If so, the cluster can still prove itself by knowing the spool's upload.
+    /// If so, the cluster can still prove itself by knowing the spool's upload or its token.
     pub(crate) fn may_be_same(&self, other: &ClusterMarks) -> bool {
         overlap(&self.authorities, &other.authorities)
             || overlap(&self.nodes, &other.nodes)

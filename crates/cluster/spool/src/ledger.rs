@@ -23,6 +23,8 @@ pub(crate) struct Save {
     pub(crate) number: u64,
     pub(crate) manifest: Manifest,
     pub(crate) chunks: ChunkSet,
+    /// Whether it is sent so that the run's old part can expire from a full store.
+    pub(crate) makes_room: bool,
 }
 
 #[derive(Debug, Default)]
@@ -72,7 +74,7 @@ struct Held {
 
 impl Save {
     pub(crate) fn new(number: u64, manifest: Manifest) -> Save {
-        Save { number, chunks: manifest.chunk_set(), manifest }
+        Save { number, chunks: manifest.chunk_set(), manifest, makes_room: false }
     }
 
     fn names(&self, hash: ChunkHash) -> bool {

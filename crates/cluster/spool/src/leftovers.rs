@@ -70,7 +70,9 @@ pub async fn keep_sending_leftovers(
             match send_leftover(&path, &login).await {
                 Ok(None) | Err(Error::InUse) => {}
                 Ok(Some(saved)) => report(&path, Ok(saved)),
-                Err(error) if error.is_outage() => break,
+                Err(Error::Client(contrail_client::Error::Unreachable(_))) => break,
+                // It may concern this spool alone, and must not hold up the others.
+                Err(error) if error.is_outage() => {}
                 Err(error) => {
                     let retry_at =
                         (!error.is_for_another()).then(|| Instant::now() + REFUSAL_PAUSE);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
-use contrail_api::{Big, ErrorCode, Idleness, NewUpload, SavedRecording};
+use contrail_api::{Big, ErrorCode, Idleness, NewUpload, RetentionAdvice, SavedRecording};
 use contrail_client::{Client, Destination};
 use contrail_machine::InstructionCount;
 use contrail_recording::{Manifest, PartKind, RetentionOrder};
@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Address, Error, Login, Spool,
-    ledger::{Save, Stage},
+    ledger::{Ledger, Save, Stage},
     mending::mend,
     transfer::{is_kept, transfer},
 };
@@ -27,6 +27,8 @@ const FRESH_PAUSE: Duration = Duration::from_secs(3);
 const FRESH_PAUSE_PER_SENDING: u32 = 2;
 const FRESH_PAUSE_MAX: Duration = Duration::from_secs(8);
 const IDLE_REPORT_PERIOD: Duration = Duration::from_secs(2);
+/// A manifest that is nearly full can drop its start only at a key.
+const KEY_PERIOD: Duration = Duration::from_secs(86_400);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// Once its run has ended, a recorder takes a refusal as final if it has lasted this long.
@@ -37,6 +39,8 @@ const REFUSAL_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Sender {
     spool: Arc<Spool>,
     address: Address,
+    /// What the spool's file says.
+    stored_address: Address,
     login: Login,
     standing: Standing,
     /// Set while the cluster and the user of `login` are known to be those of `address`.
@@ -45,6 +49,12 @@ pub struct Sender {
     delivered: InstructionCount,
     /// The same, with the fresh lengths.
     shown: InstructionCount,
+    /// Where the last length begins that the cluster has kept.
+    start: InstructionCount,
+    /// The first length since then for which the cluster had no room.
+    refused: Option<Arc<Save>>,
+    /// From the last check of the upload, if that was answered.
+    advice: Option<RetentionAdvice>,
     next_fresh: Instant,
     next_idle_report: Instant,
 }
@@ -79,12 +89,16 @@ impl Sender {
         let (delivered, next_fresh) = (InstructionCount(0), Instant::now());
         Sender {
             spool,
+            stored_address: address.clone(),
             address,
             login,
             standing: Standing::Own,
             destination: None,
             delivered,
             shown: delivered,
+            start: delivered,
+            refused: None,
+            advice: None,
             next_fresh,
             next_idle_report: next_fresh,
         }
@@ -145,6 +159,7 @@ impl Sender {
             };
             let error = match save {
                 Some(save) => {
+                    let save = self.room_maker(&save).filter(|_| !is_closed).unwrap_or(save);
                     let outcome = match is_closed {
                         true => self.send_last(save.clone()).await,
                         false => self.send(save.clone(), PartKind::Length).await,
@@ -227,14 +242,28 @@ impl Sender {
         }
     }
 
-    /// While the cluster is away, the recorder drops nothing.
+    /// With no advice, as while the cluster is away, a manifest drops only what it must in order
+    /// not to fill. The cluster keeps that part, in the lengths that it has acknowledged.
     fn pass_on_retention(&self) {
-        let advice = self.destination.as_ref().and_then(Destination::retention);
-        self.spool.retention.set(advice.map(|advice| RetentionOrder {
+        // A key that the host's clock asks for would give a piped run many IDs.
+        let key_period = if self.spool.ledger().is_serving { KEY_PERIOD } else { Duration::MAX };
+        let keep_all =
+            RetentionOrder { keep_from: InstructionCount(0), saved: self.delivered, key_period };
+        let advice = self.destination.as_ref().map_or(self.advice, Destination::retention);
+        self.spool.retention.set(Some(advice.map_or(keep_all, |advice| RetentionOrder {
             keep_from: InstructionCount(advice.keep_from.0),
             saved: self.delivered,
             key_period: Duration::from_millis(advice.key_period_milliseconds),
-        }));
+        })));
+    }
+
+    /// A run's old part expires only once the cluster has a length that lacks it. If there is no room for
+    /// all that is `due`, this is the shortest such length.
+    fn room_maker(&self, due: &Save) -> Option<Arc<Save>> {
+        let start = due.manifest.facts().start;
+        let refused = self.refused.as_ref().filter(|_| start.instructions > self.start)?;
+        let shortened = Save::new(refused.number, refused.manifest.starting_at(start)?);
+        Some(Arc::new(Save { makes_room: true, ..shortened }))
     }
 
     /// If the disk has spoiled a chunk, this makes it again, or else sends the part of the run before it.
@@ -271,16 +300,28 @@ impl Sender {
         self.next_fresh = began + pause;
         if is_kept(&outcome) {
             self.destination = Some(destination);
-            self.set_address(Address { has_saved: true, ..self.address.clone() })?;
+            self.set_address(Address { has_saved: true, ..self.address.clone() });
             self.shown = save.manifest.facts().instructions;
             if kind == PartKind::Interim {
                 self.spool.ledger().note_shown(&save);
             } else if kind == PartKind::Length || outcome.is_ok() {
                 self.delivered = save.manifest.facts().instructions;
-                self.spool.saves.update(move |ledger| ledger.deliver(&save)).await;
+                (self.start, self.refused) = (save.manifest.facts().start.instructions, None);
+                // The next sender would need every chunk, if it could not tell where they have gone.
+                let may_remove = self.stored_address == self.address;
+                let deliver = move |ledger: &mut Ledger| {
+                    let delivered = ledger.deliver(&save);
+                    if may_remove { delivered } else { Vec::new() }
+                };
+                self.spool.saves.update(deliver).await;
             }
         } else {
             self.spool.ledger().note_failure();
+            let is_full = matches!(&outcome, Err(Error::Client(error)) if error.code() == Some(ErrorCode::StoreFull));
+            // A tail's chunks leave the spool with the next save.
+            if is_full && save.manifest.prefix().is_some_and(|prefix| !prefix.has_tail()) {
+                self.refused.get_or_insert(save);
+            }
         }
         outcome
     }
@@ -305,6 +346,7 @@ impl Sender {
     /// Checks the cluster and the user. Also gives the spool's upload, if the cluster has it.
     async fn log_in(&mut self) -> Result<(Client, Option<String>), Error> {
         self.login.reload();
+        self.advice = None;
         let mut client = Client::new(&self.login.settings)?;
         if self.standing == Standing::Own {
             client = client.with_retry_timeout(OUTAGE_TIME);
@@ -319,24 +361,24 @@ impl Sender {
             _ => {}
         }
         let known_upload = self.known_upload(&client).await?;
-        if known_upload.is_none() && !self.address.cluster.is_same(&cluster) {
+        // No other cluster would know the spool's upload, or accept the token that it was recorded with.
+        let is_proved = known_upload.is_some() || token_hash == self.address.token_hash;
+        if !is_proved && !self.address.cluster.is_same(&cluster) {
             return Err(Error::OtherCluster(self.address.cluster.client_file.clone().into()));
         }
-        self.set_address(Address {
-            cluster,
-            token_hash,
-            user: Some(user),
-            ..self.address.clone()
-        })?;
+        self.set_address(Address { cluster, token_hash, user: Some(user), ..self.address.clone() });
         Ok((client, known_upload))
     }
 
     /// The spool's upload, if it has begun and the cluster has it.
-    async fn known_upload(&self, client: &Client) -> Result<Option<String>, Error> {
+    async fn known_upload(&mut self, client: &Client) -> Result<Option<String>, Error> {
         let Some(upload) = &self.address.upload else { return Ok(None) };
         match client.heartbeat(upload).await {
             outcome if code(&outcome) == Some(ErrorCode::UnknownUpload) => Ok(None),
-            outcome => Ok(outcome.map(|_| Some(upload.clone()))?),
+            outcome => {
+                self.advice = outcome?.retention;
+                Ok(Some(upload.clone()))
+            }
         }
     }
 
@@ -348,19 +390,27 @@ impl Sender {
         }
         let Address { name, labels, .. } = self.address.clone();
         let started_unix_milliseconds = Some(self.address.started_unix_milliseconds);
-        let request = NewUpload { name, labels, recording: None, started_unix_milliseconds };
-        let upload = client.begin_upload(&request).await?.id;
+        // The cluster may have saved a length, though its reply never came.
+        let replaces = self.address.upload.clone().filter(|_| !may_begin_again);
+        let request =
+            NewUpload { name, labels, recording: None, started_unix_milliseconds, replaces };
+        let upload = match client.begin_upload(&request).await {
+            outcome if code(&outcome) == Some(ErrorCode::UnknownUpload) => {
+                return Err(Error::StartIsGone);
+            }
+            outcome => outcome?.id,
+        };
         self.spool.ledger().forget_what_was_sent();
-        self.set_address(Address { upload: Some(upload.clone()), ..self.address.clone() })?;
+        self.set_address(Address { upload: Some(upload.clone()), ..self.address.clone() });
         Ok(upload)
     }
 
-    fn set_address(&mut self, address: Address) -> Result<(), Error> {
-        if address != self.address {
-            self.spool.write_address(&address)?;
-            self.address = address;
+    /// A disk that takes no more writes must not keep the run from being sent.
+    fn set_address(&mut self, address: Address) {
+        if address != self.stored_address && self.spool.write_address(&address).is_ok() {
+            self.stored_address = address.clone();
         }
-        Ok(())
+        self.address = address;
     }
 }
 

@@ -86,9 +86,10 @@ impl Spool {
 
     fn lock(path: &Path) -> Result<Spool, Error> {
         let lock = File::options().write(true).open(path.join(LOCK_NAME));
-        let lock = lock.map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => Error::NoLock,
-            _ => error.into(),
+        let lock = lock.or_else(|error| match error.kind() {
+            io::ErrorKind::NotFound => Err(Error::NoLock),
+            io::ErrorKind::ReadOnlyFilesystem => Ok(File::open(path.join(LOCK_NAME))?),
+            _ => Err(error.into()),
         })?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::InUse,

@@ -60,7 +60,10 @@ async fn send_once(
 ) -> Result<SavedRecording, contrail_client::Error> {
     let send_chunk = async |hash: ChunkHash| {
         let bytes = spool.saves.sound_chunk(hash).await?;
-        destination.store.put(&hash.name().into(), bytes.into()).await?;
+        match save.makes_room {
+            true => destination.put_to_make_room(hash, bytes).await?,
+            false => drop(destination.store.put(&hash.name().into(), bytes.into()).await?),
+        }
         spool.ledger().note_sent(hash);
         Ok(())
     };

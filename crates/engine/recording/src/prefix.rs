@@ -137,6 +137,13 @@ impl Manifest {
         Some((contents.cut_to(&prefix)?.id(self.version), prefix))
     }
 
+    /// That length itself.
+    pub fn starting_at(&self, start: Start) -> Option<Manifest> {
+        let contents = self.contents.starting_at(start)?;
+        let whole = contents.cut_to(&Prefix::of(&contents, self.version)?)?;
+        Manifest::from_stored(whole.write(self.version, Vec::new()).ok()?.into()).ok()
+    }
+
     /// Whether this manifest has all of the length `id`, and adds nothing before that length's end.
     /// If so, no part of that length replays differently in this one, even if this one is forged.
     ///

@@ -169,6 +169,11 @@ impl ChunkSet {
         self.place_of(chunk).is_some()
     }
 
+    /// Those of its chunks that `other` has too.
+    pub fn among(&self, other: &ChunkSet) -> ChunkSet {
+        self.without(self.iter().filter(|&chunk| !other.contains(chunk)))
+    }
+
     pub(crate) fn without(&self, unwanted: impl Iterator<Item = Chunk>) -> ChunkSet {
         let mut is_wanted = vec![true; self.len()];
         unwanted.filter_map(|chunk| self.place_of(chunk)).for_each(|at| is_wanted[at] = false);

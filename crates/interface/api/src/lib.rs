@@ -46,7 +46,7 @@ pub use queries::{
     RANGES_MAX, RangeList, RangesRequest, ResultsFormat, ResultsRequest, SETS, SinkRange, Warmth,
 };
 pub use recordings::{
-    ClaimChange, ClaimChoice, ClaimPrecondition, FreshLength, Heartbeat, Idleness, KeptFrom,
+    ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, FreshLength, Heartbeat, Idleness, KeptFrom,
     ManifestOptions, NewUpload, Newcomer, Readers, Rebuild, RecordingFilter, RecordingList,
     RetentionAdvice, RunFacts, SavedRecording, Upload, UploadOptions,
 };

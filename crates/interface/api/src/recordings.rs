@@ -183,6 +183,9 @@ pub struct NewUpload {
     /// Is sent among the [`UploadOptions`], since a node refuses a body with a field that it does not know.
     #[serde(skip)]
     pub started_unix_milliseconds: Option<u64>,
+    /// Likewise.
+    #[serde(skip)]
+    pub replaces: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -190,6 +193,17 @@ pub struct NewUpload {
 pub struct UploadOptions {
     /// When the run began, by default now. A run that arrives late takes no name from a newer one.
     pub started_unix_milliseconds: Option<u64>,
+    /// The time now, by the same clock. If that is far off, the start is corrected by as much.
+    pub sent_unix_milliseconds: Option<u64>,
+    /// An earlier upload of this run. If that was saved and then deleted, the answer is `unknown_upload`.
+    pub replaces: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ChunkOptions {
+    /// The chunk is for a length that drops its run's old part, and so may use the store's reserve.
+    pub makes_room: Option<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

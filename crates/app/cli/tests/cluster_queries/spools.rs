@@ -211,36 +211,27 @@ async fn a_recorder_with_no_room_for_a_spool_sends_those_that_fill_the_disk() {
     assert_exact(&site, "day", 3).await;
 }
 
-#[test]
-fn a_run_that_is_deleted_before_its_sender_has_heard_of_any_save_stays_deleted() {
-    const SYMPTOM: &str = "the deleted run is back";
-    let test = async {
-        let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
-        let folder = folder.path();
-        let as_nobody = write_client_file(&site, &folder.join("old.toml"), "unknown");
-        let mut recorder =
-            Recorder::start(&site, folder, &format!("--upload day {as_nobody}")).await;
-        recorder.talk(1).await;
-        let spool = kill_once_spooled(recorder, folder).await;
-        let copy = folder.join("copy");
-        assert!(
-            Command::new("cp").args(["-a", &spool]).arg(&copy).status().await.unwrap().success()
-        );
-        site.ok(&format!("upload {spool}"), "").await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_is_deleted_before_its_sender_has_heard_of_any_save_stays_deleted() {
+    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    let folder = folder.path();
+    let as_nobody = write_client_file(&site, &folder.join("old.toml"), "unknown");
+    let mut recorder = Recorder::start(&site, folder, &format!("--upload day {as_nobody}")).await;
+    recorder.talk(1).await;
+    let spool = kill_once_spooled(recorder, folder).await;
+    let copy = folder.join("copy");
+    assert!(Command::new("cp").args(["-a", &spool]).arg(&copy).status().await.unwrap().success());
+    site.ok(&format!("upload {spool}"), "").await;
 
-        // This is the spool of a sender that was killed while it waited for the acknowledgement.
-        let path = copy.join("spool.json");
-        let mut address: serde_json::Value =
-            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        let saved = site.client.recordings().await.unwrap().remove(0);
-        (address["upload"], address["user"]) = (saved.claim.into(), saved.owner.into());
-        fs::write(path, address.to_string()).unwrap();
-        fs::rename(copy, spool).unwrap();
+    // This is the spool of a sender that was killed while it waited for the acknowledgement.
+    let path = copy.join("spool.json");
+    let mut address: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    let saved = site.client.recordings().await.unwrap().remove(0);
+    (address["upload"], address["user"]) = (saved.claim.into(), saved.owner.into());
+    fs::write(path, address.to_string()).unwrap();
+    fs::rename(copy, spool).unwrap();
 
-        site.ok("recordings delete day", "").await;
-        site.run(&format!("upload --spool {}/spool", folder.display()), "").await;
-        assert!(site.client.recordings().await.unwrap().is_empty(), "{SYMPTOM}");
-    };
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    contrail_testkit::open_bug("S660", SYMPTOM, || runtime.block_on(test));
+    site.ok("recordings delete day", "").await;
+    site.run(&format!("upload --spool {}/spool", folder.display()), "").await;
+    assert!(site.client.recordings().await.unwrap().is_empty(), "the deleted run is back");
 }

@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::StreamExt;
+use futures::future::ready;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -40,6 +41,8 @@ pub(crate) struct Hesitant {
     pub(crate) denied_once: Mutex<Option<String>>,
     /// Listings fail.
     pub(crate) is_unlistable: AtomicBool,
+    /// Listings miss every object whose path has this, as they can while it is being replaced.
+    pub(crate) unlisted: Mutex<Option<&'static str>>,
     pub(crate) at_next_listing: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     /// Removals of an object whose path has this never end.
     pub(crate) unremovable: Mutex<Option<&'static str>>,
@@ -138,7 +141,15 @@ impl ObjectStore for Hesitant {
         if self.is_unlistable.load(Ordering::Relaxed) {
             return futures::stream::iter([Err(refusal())]).boxed();
         }
-        self.objects.list(prefix).then(|object| hesitate(async { object })).boxed()
+        let part = *self.unlisted.lock().unwrap();
+        let is_listed = move |object: &ObjectMeta| {
+            ready(!part.is_some_and(|part| object.location.as_ref().contains(part)))
+        };
+        self.objects
+            .list(prefix)
+            .try_filter(is_listed)
+            .then(|object| hesitate(async { object }))
+            .boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

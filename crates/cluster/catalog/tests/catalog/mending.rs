@@ -309,3 +309,36 @@ async fn the_end_of_a_run_is_checked_whole_at_most_once() {
     }
     outcome.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_mends_a_run_that_has_lost_its_manifest() {
+    let (mut fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 3));
+    for (saved, name) in [(3, "run"), (4, "copy")] {
+        fixture.reset().await;
+        let (catalog, saved) = (&fixture.catalog, &lengths[..saved]);
+        let run = saved[0].begin_run(catalog).await;
+        for pair in saved.windows(2) {
+            extend(catalog, run, pair).await.unwrap();
+        }
+        for path in fixture.objects().await {
+            if path.as_ref().contains("/growing/") || path.filename() == Some("manifest") {
+                fixture.store.delete(&path).await.unwrap();
+            }
+        }
+        saved.last().unwrap().claim(catalog, "ada", name).await.unwrap();
+        for length in saved {
+            length.assert_whole(catalog).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_is_read_though_listings_miss_its_manifest() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let run = lengths[0].begin_run(&fixture.catalog).await;
+    extend(&fixture.catalog, run, &lengths[..2]).await.unwrap();
+    *fixture.store.unlisted.lock().unwrap() = Some("/growing/");
+    for length in &lengths[..2] {
+        length.assert_whole(&fixture.catalog).await;
+    }
+}

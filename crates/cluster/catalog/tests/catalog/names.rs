@@ -126,3 +126,13 @@ async fn a_live_run_is_a_newcomer_until_it_saves_and_ends_when_a_later_run_has_i
     Sample::new(1).send(catalog, second).await.unwrap();
     assert_eq!(times().await, [(1, Some(2))]);
 }
+
+#[test]
+fn a_start_is_corrected_by_as_much_as_the_recorders_clock_is_wrong() {
+    const HOUR: u64 = 3_600_000;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    for sent in [now - 5 * HOUR, now, now + 5 * HOUR] {
+        let started = contrail_catalog::Label::start_by_own_clock(sent - 2 * HOUR, sent);
+        assert!((now - 2 * HOUR..now - HOUR).contains(&started));
+    }
+}

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use contrail_catalog::{Catalog, Role, pin, unpin};
+use contrail_catalog::{Catalog, Error, Quota, Role, pin, unpin};
 use contrail_etcd::Txn;
 use contrail_machine::InstructionCount;
 use contrail_recording::RetentionOrder;
@@ -13,6 +13,7 @@ use object_store::ObjectStoreExt;
 use crate::fixture::{Commands, Fixture, Sample, hold, user};
 use crate::races::take_step;
 use crate::service::{KEPT, KEPT_ROUNDS, ROUND, Service, clean};
+use crate::space::report;
 
 /// Nothing outlives this many rounds, unless something keeps it.
 const LIFE: u32 = 2 * KEPT_ROUNDS;
@@ -304,4 +305,54 @@ async fn a_copy_of_a_length_whose_start_is_gone_can_be_uploaded_and_never_expire
     service.age(LIFE).await;
     assert_eq!(catalog.folders_holding(copied.id).await.unwrap().len(), 1);
     copied.assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_length_that_is_no_longer_listed_mends_its_run_and_leaves_it_the_name() {
+    let Fixture { catalog, store, .. } = &Fixture::start().await;
+    let mut service = Service::start(catalog).await;
+    let expired = service.age(LIFE).await.remove(0);
+    let [never_listed, newest, _] = service.record();
+    service.send(&newest, Role::Length).await;
+    let program = newest.parsed().program_chunks()[0].name();
+    for copy in [expired, never_listed] {
+        assert!(!copy.is_listed(catalog).await);
+        store.delete(&format!("recordings/{}/{program}", service.upload).into()).await.unwrap();
+        assert!(copy.upload(catalog).await.unwrap().label.name.starts_with("run~"));
+        newest.assert_whole(catalog).await;
+    }
+    let other_run = &Sample::lengths_with_tails(&[1; 200])[199];
+    assert_eq!(other_run.upload(catalog).await.unwrap().label.name, "run");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_quota_nor_a_full_store_refuses_the_length_that_lets_the_past_expire() {
+    let fixture = Fixture::start().await;
+    let (ada, mut service) = (user("ada"), Service::start(&fixture.catalog).await);
+    let first = service.serve().await;
+    set_hold(&fixture.catalog, &first, true).await;
+    let last = service.age(LIFE).await.pop().unwrap();
+    let [_, refused, _] = service.record();
+    // The run has to count its lengths again.
+    fixture.restore(Vec::new()).await;
+    for _ in 0..LIFE {
+        clean(&fixture.catalog).await;
+    }
+    report(&fixture, 86).await;
+    let catalog = &fixture.catalog.clone().with_quota(Quota { recordings: 9, lengths: 1 });
+    assert!(matches!(refused.finish(catalog, service.upload).await, Err(Error::OverQuota(_))));
+
+    set_hold(catalog, &first, false).await;
+    let saved = last.parsed().facts().instructions;
+    let order = RetentionOrder { keep_from: saved, saved, key_period: Duration::ZERO };
+    service.retention.set(Some(order));
+    let [_, shorter, _] = service.record();
+    for (hash, chunk) in &shorter.chunks {
+        catalog.put_chunk_for(service.upload, &ada, *hash, chunk.clone(), true).await.unwrap();
+    }
+    shorter.finish(catalog, service.upload).await.unwrap();
+    for _ in 0..LIFE {
+        clean(catalog).await;
+    }
+    assert!(!first.is_listed(catalog).await);
 }

@@ -16,7 +16,7 @@ use crate::races::take_step;
 
 const SIZE_BYTES: u64 = 100 << 20;
 
-async fn report(fixture: &Fixture, percent: u64) {
+pub(crate) async fn report(fixture: &Fixture, percent: u64) {
     let report = SpaceReport { size_bytes: SIZE_BYTES, used_bytes: percent << 20, copies: 1 };
     let key = format!("{SPACE_REPORTS_PREFIX}storage-0");
     let put = TxnOp::put(key, serde_json::to_vec(&report).unwrap(), None);
@@ -146,4 +146,53 @@ async fn a_node_among_many_writes_only_its_part_of_the_room_before_the_reports_s
         answers.put(&name.into(), vec![0; 500_000].into()).await.unwrap();
     }
     assert!(began.elapsed() >= Duration::from_secs(3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_store_is_no_emptier_for_reports_that_are_missing() {
+    let Fixture { catalog, etcd, .. } = &Fixture::start().await;
+    let report = async |daemons: u64, percent: u64| {
+        let report = SpaceReport { size_bytes: SIZE_BYTES, used_bytes: percent << 20, copies: 4 };
+        let change = |daemon| match format!("{SPACE_REPORTS_PREFIX}storage-{daemon}") {
+            key if daemon < daemons => TxnOp::put(key, serde_json::to_vec(&report).unwrap(), None),
+            key => TxnOp::delete(key, None),
+        };
+        etcd.txn(Txn::new().and_then(Vec::from_iter((0..6).map(change)))).await.unwrap();
+    };
+    let has_capacity_of = async |daemons: u64| {
+        while catalog.space().await.map(|it| it.capacity_bytes) != Some(daemons * SIZE_BYTES / 4) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let upload = async || Sample::new(1).claim(catalog, "ada", "run").await;
+    report(6, 72).await;
+    has_capacity_of(5).await;
+    report(4, 72).await;
+    has_capacity_of(4).await;
+    assert!(matches!(upload().await, Err(Error::Full(_))));
+
+    report(4, 50).await;
+    while upload().await.is_err() {}
+    report(0, 0).await;
+    let began = Instant::now();
+    while !matches!(upload().await, Err(Error::NotDurable(_))) {
+        assert!(began.elapsed() < Duration::from_secs(300), "uploads go on with no report");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_upload_that_is_refused_halfway_gives_its_room_back() {
+    let fixture = Fixture::start().await;
+    let (catalog, eve, chunk) = (&fixture.catalog, user("eve"), vec![0; 6 << 20]);
+    let upload = catalog.begin(&eve, &named("large"), None).await.unwrap();
+    let put =
+        async || catalog.put_chunk(upload, &eve, ChunkHash::of(&chunk), chunk.clone().into()).await;
+    put().await.unwrap();
+    report(&fixture, 86).await;
+    while !matches!(put().await.unwrap_err(), Error::Full(_)) {}
+    let began = Instant::now();
+    while !fixture.objects().await.is_empty() {
+        assert!(began.elapsed() < Duration::from_secs(300), "its chunks stay");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }

@@ -12,9 +12,10 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use contrail_api::{
-    ApiError, Big, ClaimChange, ClaimChoice, ClaimPrecondition, ErrorCode, FreshLength, Heartbeat,
-    Idleness, KeptFrom, ManifestOptions, NewUpload, QueryState, Readers, Rebuild, RecordingFilter,
-    RecordingList, RetentionAdvice, RunFacts, SavedRecording, Upload, UploadOptions,
+    ApiError, Big, ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, ErrorCode,
+    FreshLength, Heartbeat, Idleness, KeptFrom, ManifestOptions, NewUpload, QueryState, Readers,
+    Rebuild, RecordingFilter, RecordingList, RetentionAdvice, RunFacts, SavedRecording, Upload,
+    UploadOptions,
 };
 use contrail_catalog::{
     Choice, ClaimVersion, Entry, Error, Findings, Label, LabelChange, Length, RebuildProgress,
@@ -82,9 +83,19 @@ async fn begin_upload(
     State(node): State<Arc<Node>>,
     caller: Caller,
     allowance: Allowance,
-    Parameters(UploadOptions { started_unix_milliseconds }): Parameters<UploadOptions>,
+    Parameters(options): Parameters<UploadOptions>,
     JsonBody(NewUpload { name, recording, labels, .. }): JsonBody<NewUpload>,
 ) -> Result<Json<Upload>, ApiError> {
+    if let Some(earlier) = options.replaces.map(|id| parse("upload ID", &id)).transpose()?
+        && node.storage.catalog.is_deleted_claim(earlier).await.map_err(refusal)?
+    {
+        return Err(refusal(Error::UnknownUpload(earlier)));
+    }
+    let started_unix_milliseconds = options.started_unix_milliseconds.map(|started| {
+        options
+            .sent_unix_milliseconds
+            .map_or(started, |sent| Label::start_by_own_clock(started, sent))
+    });
     let tags = labels.into_iter().map(|(key, value)| (key, Some(value))).collect();
     let label = LabelChange { name: Some(name), tags, is_held: None, started_unix_milliseconds };
     let recording = recording.map(|id| parse("recording ID", &id)).transpose()?;
@@ -98,17 +109,20 @@ async fn begin_upload(
 
 /// Stores one chunk, whose BLAKE3 hash must be the one in the path.
 #[utoipa::path(put, path = "/v1/uploads/{id}/chunks/{hash}", tag = "recordings",
-    params(("id" = String, Path), ("hash" = String, Path)),
+    params(("id" = String, Path), ("hash" = String, Path), ChunkOptions),
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
 async fn put_chunk(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Path((id, hash)): Path<(String, String)>,
+    Parameters(ChunkOptions { makes_room }): Parameters<ChunkOptions>,
     RawBody(chunk): RawBody<MAX_CHUNK_BYTES>,
 ) -> Result<StatusCode, ApiError> {
     let (upload, hash) = (parse("upload ID", &id)?, parse("chunk's hash", &hash)?);
-    node.storage.catalog.put_chunk(upload, &user(caller), hash, chunk).await.map_err(refusal)?;
+    let (catalog, user) = (&node.storage.catalog, user(caller));
+    let stored = catalog.put_chunk_for(upload, &user, hash, chunk, makes_room == Some(true));
+    stored.await.map_err(refusal)?;
     Ok(StatusCode::NO_CONTENT)
 }
 

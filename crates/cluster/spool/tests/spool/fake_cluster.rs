@@ -13,7 +13,7 @@ use axum::{
     routing::{get, post, put},
 };
 use bytes::Bytes;
-use contrail_api::{ApiError, ErrorCode, Idleness, ManifestOptions};
+use contrail_api::{ApiError, ChunkOptions, ErrorCode, ManifestOptions};
 use contrail_recording::{ChunkHash, Manifest, RecordingId};
 use contrail_settings::{ClientSettings, Secret};
 use contrail_spool::Login;
@@ -31,7 +31,10 @@ pub(crate) struct Store {
     pub(crate) newest: Option<Arc<Manifest>>,
     pub(crate) acknowledged: HashSet<ChunkHash>,
     pub(crate) uploads: usize,
-    pub(crate) idle_reports: usize,
+    /// It then takes only what makes room.
+    pub(crate) is_full: bool,
+    /// Whether it advises a key at each checkpoint, and to keep nothing old once it is full.
+    pub(crate) has_retention: bool,
     /// So many further requests are refused.
     pub(crate) refusals: usize,
     /// So many further chunks are stored wrongly.
@@ -104,7 +107,8 @@ impl Store {
             return Err(ApiError::new(ErrorCode::IncompleteUpload, "the upload lacks a chunk"));
         }
         if let Some(newest) = &self.newest
-            && !manifest.continues_lists(newest.id(), &newest.prefix().unwrap())
+            && let (id, prefix) = newest.prefix_from(manifest.facts().start).unwrap()
+            && !manifest.continues_lists(id, &prefix)
         {
             return Err(ApiError::new(ErrorCode::BadRecording, "it is no continuation"));
         }
@@ -128,17 +132,25 @@ async fn begin(State(cluster): State<FakeCluster>) -> Reply {
     Ok(Json(json!({ "id": "upload", "received": [] })))
 }
 
-async fn heartbeat(State(cluster): State<FakeCluster>, Query(idleness): Query<Idleness>) -> Reply {
-    cluster.admit()?.idle_reports += usize::from(idleness.idle_at.is_some());
-    Ok(Json(json!({ "period_milliseconds": 250 })))
+async fn heartbeat(State(cluster): State<FakeCluster>) -> Reply {
+    let store = cluster.admit()?;
+    let keep_from = if store.is_full { u32::MAX } else { 0 };
+    let retention = store
+        .has_retention
+        .then(|| json!({ "keep_from": keep_from, "key_period_milliseconds": 0 }));
+    Ok(Json(json!({ "period_milliseconds": 250, "retention": retention })))
 }
 
 async fn put_chunk(
     State(cluster): State<FakeCluster>,
     Path((_, hash)): Path<(String, ChunkHash)>,
+    Query(options): Query<ChunkOptions>,
     bytes: Bytes,
 ) -> Reply<()> {
     let mut store = cluster.admit()?;
+    if store.is_full && options.makes_room.is_none() {
+        return Err(ApiError::new(ErrorCode::StoreFull, "the store is full"));
+    }
     let bytes = if count_down(&mut store.bad_writes) { vec![0; bytes.len()].into() } else { bytes };
     store.chunks.insert(hash, bytes);
     Ok(())

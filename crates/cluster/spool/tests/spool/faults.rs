@@ -122,3 +122,68 @@ fn an_idle_recorder_says_that_it_is_refused() {
     let mut script = Script::of([Message(9), Silence, Silence, refuse]);
     script.record(site.spool().store(), &rare_checkpoints(), site.saving(false)).unwrap();
 }
+
+#[test]
+fn a_full_store_gets_the_shortest_length_that_lets_the_past_expire() {
+    let site = Site::new();
+    site.cluster.store().has_retention = true;
+    let (_sender, order) = (site.follow(), || site.spool().retention.order());
+    let newest = || site.cluster.store().newest.clone().unwrap().facts().clone();
+    let is_advised = then(|| eventually(|| order().is_some_and(|it| it.key_period.is_zero())));
+    let fill = then(|| {
+        eventually(|| order().is_some_and(|it| it.saved.0 == 2 * PER_MESSAGE));
+        site.cluster.store().is_full = true;
+    });
+    let is_refused = then(|| {
+        site.warns_of("the store is full");
+        eventually(|| order().is_some_and(|it| it.keep_from.0 > 0));
+    });
+    let has_made_room = then(|| eventually(|| !newest().start.is_zero()));
+    let mut script = Script::of([is_advised, Message(1), Message(2), fill, Message(3), is_refused]);
+    script.steps.extend([Message(4), has_made_room]);
+    let saving = Saving { has_interim_saves: false, ..site.saving(true) };
+    script.record(site.spool().store(), &Options::checkpoint_every(PER_MESSAGE), saving).unwrap();
+    assert_eq!(newest().outputs, 3);
+}
+
+/// The recorder's own tests show that no manifest fills under such an order.
+#[test]
+fn without_retention_a_full_manifest_may_drop_what_the_cluster_has_acknowledged() {
+    let site = Site::new();
+    let (_sender, order) = (site.follow(), || site.spool().retention.order());
+    let is_ordered = then(|| {
+        eventually(|| order().is_some_and(|it| (it.keep_from.0, it.saved.0) == (0, PER_MESSAGE)));
+    });
+    let (store, options) = (site.spool().store(), Options::checkpoint_every(PER_MESSAGE));
+    Script::of([Message(9), is_ordered]).record(store, &options, site.saving(true)).unwrap();
+}
+
+#[test]
+fn a_cluster_with_new_nodes_and_a_new_authority_proves_itself_by_the_spools_token() {
+    let mut site = Site::new();
+    Script::of([Message(9)])
+        .record(site.spool().store(), &rare_checkpoints(), saving(false))
+        .unwrap();
+    site.login = site.runtime.block_on(site.cluster.serve());
+    let other = contrail_settings::Secret::new("other");
+    let own = std::mem::replace(&mut site.login.settings.token, other);
+    site.send_leftover().unwrap_err();
+    assert_eq!(site.cluster.store().uploads, 0);
+    site.login.settings.token = own;
+    site.send_leftover().unwrap().unwrap();
+}
+
+#[test]
+fn a_spool_whose_address_cannot_be_written_is_sent_and_keeps_its_chunks_meanwhile() {
+    let site = Site::new();
+    fs::remove_file(site.path.join("spool.json")).unwrap();
+    fs::create_dir(site.path.join("spool.json")).unwrap();
+    let sender = site.follow();
+    let is_whole = then(|| {
+        acknowledges_a_length(&site);
+        replay_in(&site.path, &manifest_in(&site.path).unwrap());
+    });
+    let mut script = Script::of([Message(9), Silence, Silence, is_whole]);
+    script.record(site.spool().store(), &rare_checkpoints(), saving(false)).unwrap();
+    site.finish(sender).unwrap().unwrap();
+}

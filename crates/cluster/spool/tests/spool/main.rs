@@ -34,6 +34,8 @@ use tokio::{runtime::Runtime, task::JoinHandle};
 const LARGE: usize = 1 << 20;
 /// Where the guest asks for its second message.
 const SECOND_RECV: u64 = 19;
+/// In instructions.
+const PER_MESSAGE: u64 = 14;
 
 enum Step<'a> {
     /// Of so many bytes.

@@ -47,7 +47,7 @@ impl Retention {
         *self.0.lock().expect("no holder panics") = order;
     }
 
-    fn order(&self) -> Option<RetentionOrder> {
+    pub fn order(&self) -> Option<RetentionOrder> {
         *self.0.lock().expect("no holder panics")
     }
 }

@@ -24,6 +24,9 @@ const STOP_CHECK_PERIOD: Duration = Duration::from_millis(50);
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// Ends the draining of a pipe that never keeps the guest waiting. Linux lets a pipe hold 1 MiB.
 const DRAIN_BYTES: usize = (1 << 20) + (BLOCKS_WAITING_MAX + 1) * BLOCK_BYTES;
+/// Ctrl-C ends the pipe's writer too, and the recorder may see that before its own signal. So the end of
+/// the pipe is passed on this much later.
+const SIGNAL_LAG: Duration = Duration::from_millis(250);
 /// A guest that has not used up those messages by then is stopped.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -55,7 +58,7 @@ impl PipedTraffic {
             let mut buffer = vec![0; BLOCK_BYTES];
             loop {
                 let block = match file.read(&mut buffer) {
-                    Ok(0) => return,
+                    Ok(0) => return thread::sleep(SIGNAL_LAG),
                     Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                     outcome => outcome.map(|len| buffer[..len].to_vec()),
                 };
@@ -181,6 +184,16 @@ mod tests {
 
     use super::*;
     use crate::{Message, TrafficWriter};
+
+    #[test]
+    fn the_end_of_a_pipe_waits_for_a_signal_that_may_have_caused_it() {
+        let (file, began) =
+            (TrafficWriter::new(Vec::new()).unwrap().finish().unwrap(), Instant::now());
+        let mut traffic =
+            PipedTraffic::new(io::Cursor::new(file), CancellationToken::new()).unwrap();
+        assert!(traffic.receive(&Cpu::default(), 1).unwrap().is_none());
+        assert!(began.elapsed() >= SIGNAL_LAG);
+    }
 
     #[test]
     fn all_that_was_written_before_a_stop_is_received_though_the_recorder_then_stalls() {
