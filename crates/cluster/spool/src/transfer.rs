@@ -1,5 +1,10 @@
 //! Taking one save to the cluster, and finding out which of its chunks the cluster vouches for.
 
+use std::{
+    future::ready,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
 use contrail_api::{ErrorCode, SavedRecording};
 use contrail_client::Destination;
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, MAX_CHUNK_BYTES, Part, PartKind};
@@ -81,14 +86,19 @@ async fn send_once(
     Ok(destination.saved().expect("the manifest was written"))
 }
 
+/// After a failure no further request begins, but those under way go on. On a thin link they could
+/// otherwise be begun again for ever.
 async fn for_each_chunk<F: Future<Output = Result<(), contrail_client::Error>>>(
     chunks: Vec<Chunk>,
     request: impl Fn(ChunkHash) -> F,
 ) -> Result<(), contrail_client::Error> {
     let largest_bytes = chunks.iter().map(|chunk| chunk.size).fold(1, u64::max);
+    let has_failed = AtomicBool::new(false);
     stream::iter(chunks)
+        .take_while(|_| ready(!has_failed.load(Ordering::Relaxed)))
         .map(|chunk| request(chunk.hash))
         .buffer_unordered((BYTES_AT_ONCE / largest_bytes).clamp(1, CHUNKS_AT_ONCE_MAX) as usize)
-        .try_collect()
+        .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
+        .fold(Ok(()), |first, next| ready(first.and(next)))
         .await
 }

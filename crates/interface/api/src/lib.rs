@@ -46,9 +46,9 @@ pub use queries::{
     RANGES_MAX, RangeList, RangesRequest, ResultsFormat, ResultsRequest, SETS, SinkRange, Warmth,
 };
 pub use recordings::{
-    ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, FreshLength, Heartbeat, Idleness, KeptFrom,
-    ManifestOptions, NewUpload, Newcomer, Readers, Rebuild, RecordingFilter, RecordingList,
-    RetentionAdvice, RunFacts, SavedRecording, Upload, UploadOptions,
+    ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, FreshLength, Heartbeat, Idleness,
+    KeptFrom, ManifestOptions, NewUpload, Newcomer, Readers, Rebuild, RecordingFilter,
+    RecordingList, RetentionAdvice, RunFacts, SavedRecording, Upload, UploadOptions,
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;

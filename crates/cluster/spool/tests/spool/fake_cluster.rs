@@ -31,6 +31,7 @@ pub(crate) struct Store {
     pub(crate) newest: Option<Arc<Manifest>>,
     pub(crate) acknowledged: HashSet<ChunkHash>,
     pub(crate) uploads: usize,
+    pub(crate) refuses_small_chunks: bool,
     /// It then takes only what makes room.
     pub(crate) is_full: bool,
     /// Whether it advises a key at each checkpoint, and to keep nothing old once it is full.
@@ -150,6 +151,9 @@ async fn put_chunk(
     let mut store = cluster.admit()?;
     if store.is_full && options.makes_room.is_none() {
         return Err(ApiError::new(ErrorCode::StoreFull, "the store is full"));
+    }
+    if store.refuses_small_chunks && bytes.len() < crate::LARGE {
+        return Err(ApiError::new(ErrorCode::Forbidden, "refused on purpose"));
     }
     let bytes = if count_down(&mut store.bad_writes) { vec![0; bytes.len()].into() } else { bytes };
     store.chunks.insert(hash, bytes);

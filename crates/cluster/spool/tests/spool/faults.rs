@@ -187,3 +187,13 @@ fn a_spool_whose_address_cannot_be_written_is_sent_and_keeps_its_chunks_meanwhil
     script.record(site.spool().store(), &rare_checkpoints(), saving(false)).unwrap();
     site.finish(sender).unwrap().unwrap();
 }
+
+#[test]
+fn a_chunk_that_is_under_way_is_not_given_up_because_another_fails() {
+    let mut site = Site::new();
+    let mut script = Script::of([Message(7 * LARGE)]);
+    script.record(site.spool().store(), &rare_checkpoints(), saving(false)).unwrap();
+    site.cluster.store().refuses_small_chunks = true;
+    site.send_leftover().unwrap_err();
+    assert_eq!(site.cluster.store().chunks.len(), 1);
+}
