@@ -338,3 +338,30 @@ fn a_piped_guest_that_is_behind_at_a_signal_is_cut_short() {
     assert_eq!(run.facts().end, Ending::CutShort);
     run.verify(NonZero::<usize>::MIN, &|_| ()).unwrap();
 }
+
+/// Live traffic in which a checkpoint falls due while each message is being received.
+struct Sluggish(SlowPipe);
+
+impl Traffic for Sluggish {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        self.0.receive(cpu, capacity)
+    }
+
+    fn real_time(&mut self) -> Option<Time> {
+        Some(Time(1))
+    }
+}
+
+#[test]
+fn no_checkpoint_comes_between_a_request_and_its_prompt_reply() {
+    let mut traffic = Sluggish(SlowPipe(Messages::new(vec![ping(); 9])));
+    let (store, go_on) = (Arc::new(InMemory::new()), &mut |_| ControlFlow::Continue(()));
+    let options = Options::from(Cadence::time(Duration::from_millis(1)));
+    let run =
+        record_continuously(store, &echo_elf(8), &mut traffic, &options, go_on, Box::new(|_| {}))
+            .unwrap();
+    for moment in run.checkpoints() {
+        let cpu = run.replay_from(moment, Memory::new().unwrap()).unwrap().into_machine().cpu;
+        assert_eq!(cpu.next_input, cpu.next_output);
+    }
+}

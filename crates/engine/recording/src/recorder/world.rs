@@ -55,6 +55,8 @@ pub(super) struct LiveWorld<'a> {
     pub(super) max_listed_bytes: u64,
     latest_event: super::LatestEvent,
     next_patience_check: Instant,
+    /// Whether the guest's last call was a `recv`, which has just seen to the chores.
+    has_just_received: bool,
 }
 
 #[derive(Default)]
@@ -89,6 +91,7 @@ impl<'a> LiveWorld<'a> {
             max_listed_bytes,
             latest_event,
             next_patience_check: Instant::now(),
+            has_just_received: false,
         }
     }
 
@@ -151,7 +154,9 @@ impl<'a> LiveWorld<'a> {
         }
         let deadlines = self.deadlines(cpu).into_iter().flatten();
         let (deadline, chore) = deadlines.min_by_key(|&(deadline, _)| deadline)?;
-        let is_due = deadline <= now || !self.calls.traffic.wait_to_send(channel, deadline);
+        // A checkpoint between a request and its prompt reply would let the one expire without the other.
+        let is_overdue = deadline <= now && !self.has_just_received;
+        let is_due = is_overdue || !self.calls.traffic.wait_to_send(channel, deadline);
         is_due.then_some(Interruption::Due(chore))
     }
 }
@@ -172,6 +177,7 @@ impl World for LiveWorld<'_> {
         }
         let Received { bytes, channel, time } =
             self.calls.input(cpu, call, capacity).map_err(Error::from)?;
+        self.has_just_received = is_recv;
         // A `recv` that finds the traffic ended is no event.
         if !(is_recv && bytes.is_empty()) {
             let (number, position, instruction) =
@@ -189,6 +195,7 @@ impl World for LiveWorld<'_> {
         if let Some(interruption) = self.await_room(cpu, channel) {
             return Err(interruption);
         }
+        self.has_just_received = false;
         let time = self.calls.output(cpu, channel, bytes).map_err(Error::from)?;
         let event = Event {
             number: cpu.next_output,
