@@ -31,6 +31,8 @@ pub(crate) struct Connection {
     /// The guest has sent nothing since the peer's last bytes.
     is_unanswered: bool,
     pub(crate) output: Output,
+    /// The guest wants a reset even if every byte is sent.
+    resets_on_close: bool,
     /// Why nothing more can be sent. What had arrived by then can still be read.
     pub(crate) failure: Option<ErrorKind>,
     pub(crate) guest_knows_of_failure: bool,
@@ -82,6 +84,7 @@ impl Connection {
             is_paused: false,
             is_unanswered: false,
             output: Output::Open,
+            resets_on_close: false,
             failure: None,
             guest_knows_of_failure: false,
             unacknowledged: 0,
@@ -113,7 +116,7 @@ impl Connection {
         Ok(Some(Ends { peer, local: self.socket.local_addr()? }))
     }
 
-    pub(crate) fn set_option(&self, option: SocketOption) {
+    pub(crate) fn set_option(&mut self, option: SocketOption) {
         let socket = &self.socket;
         // The guest has refused the values that Linux does.
         _ = match option {
@@ -123,6 +126,10 @@ impl Connection {
             SocketOption::KeepCount(count) => sockopt::set_tcp_keepcnt(socket, count),
             SocketOption::UserTimeout { milliseconds } => {
                 sockopt::set_tcp_user_timeout(socket, milliseconds)
+            }
+            SocketOption::ResetOnClose(is_on) => {
+                self.resets_on_close = is_on;
+                return self.choose_how_to_close();
             }
         };
     }
@@ -203,11 +210,18 @@ impl Connection {
             bytes = &bytes[written..];
             if !bytes.is_empty() {
                 self.progressed_at = Instant::now();
-                // Set now, it holds even if the recorder is killed.
-                reset_when_closed(&self.socket);
+                self.unsent.extend(bytes);
+                self.choose_how_to_close();
             }
+        } else {
+            self.unsent.extend(bytes);
         }
-        self.unsent.extend(bytes);
+    }
+
+    /// Linux is told beforehand, so that the choice holds even if the recorder is killed.
+    fn choose_how_to_close(&self) {
+        let resets = self.resets_on_close || self.has_unsent();
+        _ = sockopt::set_socket_linger(&self.socket, resets.then_some(Duration::ZERO));
     }
 
     pub(crate) fn flush(&mut self) {
@@ -225,7 +239,7 @@ impl Connection {
             self.progressed_at = Instant::now();
         }
         self.unsent = VecDeque::new();
-        _ = sockopt::set_socket_linger(&self.socket, None);
+        self.choose_how_to_close();
         self.end_output(self.output);
     }
 

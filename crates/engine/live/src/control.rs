@@ -47,7 +47,7 @@ pub(crate) enum Request<'a> {
     Unsupported(&'a str),
 }
 
-/// The options by which Linux finds out that a peer has vanished.
+/// The options that take effect on the real socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SocketOption {
     KeepAlive(bool),
@@ -55,6 +55,7 @@ pub(crate) enum SocketOption {
     KeepInterval(Duration),
     KeepCount(u32),
     UserTimeout { milliseconds: u32 },
+    ResetOnClose(bool),
 }
 
 #[derive(Debug)]
@@ -147,6 +148,7 @@ impl SocketOption {
             "keep-idle" => SocketOption::KeepIdle(Duration::from_secs(value.into())),
             "keep-interval" => SocketOption::KeepInterval(Duration::from_secs(value.into())),
             "keep-count" => SocketOption::KeepCount(value),
+            "reset-on-close" => SocketOption::ResetOnClose(value != 0),
             "user-timeout" => SocketOption::UserTimeout { milliseconds: value },
             _ => return None,
         })

@@ -168,8 +168,8 @@ impl Network {
         }
     }
 
-    pub(crate) fn set_option(&self, channel: Channel, option: SocketOption) {
-        if let Some(connection) = self.connections.get(&channel) {
+    pub(crate) fn set_option(&mut self, channel: Channel, option: SocketOption) {
+        if let Some(connection) = self.connections.get_mut(&channel) {
             connection.set_option(option);
         }
     }

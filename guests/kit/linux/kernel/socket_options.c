@@ -70,7 +70,20 @@ static void send_option(const struct stream *socket, int index) {
                         socket->options.numbers[index]);
 }
 
+bool socket_resets_on_close(const struct stream *socket) {
+    const struct linger *linger = &socket->options.linger;
+    return linger->l_onoff && linger->l_linger == 0 && socket->family != AF_UNIX;
+}
+
+/* A program that crashes never comes to its close. */
+static void send_linger(const struct stream *socket) {
+    if (socket->channel == NO_CHANNEL) return;
+    traffic_request("option %u reset-on-close %d\n", socket->channel,
+                    socket_resets_on_close(socket));
+}
+
 void socket_send_options(const struct stream *socket) {
+    if (socket_resets_on_close(socket)) send_linger(socket);
     for (int index = 0; index < NUMBER_OPTION_COUNT; index++) send_option(socket, index);
 }
 
@@ -119,6 +132,7 @@ SYSCALL(setsockopt, int fd, int level, int name, const void *value, socklen_t le
     if (level == SOL_SOCKET && name == SO_LINGER) {
         if (length < sizeof(struct linger)) return -EINVAL;
         memcpy(&socket->options.linger, value, sizeof(struct linger));
+        send_linger(socket);
         return 0;
     }
     int index = index_of(level, name), number;

@@ -126,11 +126,9 @@ static unsigned poll_stream(struct file *file) {
 /* Linux resets a connection in all of these cases but the last, in which the recorder's stop has
  * cut a reply short. */
 static bool ends_in_a_reset(const struct stream *stream) {
-    const struct linger *linger = &stream->options.linger;
-    bool is_asked_for = linger->l_onoff && linger->l_linger == 0 && stream->family != AF_UNIX;
     return stream->family &&
-           (is_asked_for || buffer_length(&stream->unread) > 0 || stream->origin == UNACCEPTED ||
-            (traffic_is_stopping && stream->is_held_back));
+           (socket_resets_on_close(stream) || buffer_length(&stream->unread) > 0 ||
+            stream->origin == UNACCEPTED || (traffic_is_stopping && stream->is_held_back));
 }
 
 static void abort_if_due(struct stream *stream) {

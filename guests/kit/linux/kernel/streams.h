@@ -110,6 +110,7 @@ void socket_choose_port(struct stream *socket);
 
 /* socket_options.c */
 int socket_option(const struct stream *socket, int level, int name);
+bool socket_resets_on_close(const struct stream *socket);
 /* Sets them on the recorder's socket, once there is one. */
 void socket_send_options(const struct stream *socket);
 void socket_inherit_options(struct stream *connection, const struct stream *listener);

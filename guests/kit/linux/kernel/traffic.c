@@ -24,6 +24,8 @@ static bool had_setup, is_in_setup, is_read_by_program;
 /* This many of the next messages had all come at once. */
 static uint32_t ready_messages;
 static int64_t alarm_time = NEVER;
+/* The last message said that nothing else had come. */
+static bool is_caught_up;
 
 void traffic_request(const char *format, ...) {
     static char line[PATH_MAX + 64];
@@ -113,6 +115,7 @@ static void obey(char *rest, bool is_waiting) {
     } else if (strcmp(verb, "alarm") == 0) {
         alarm_time = NEVER;
     } else if (strcmp(verb, "timer") == 0) {
+        is_caught_up = true;
         if (is_waiting) timers_expire(timers_earliest());
     } else if (strcmp(verb, "stop") == 0) {
         traffic_is_stopping = true;
@@ -139,6 +142,7 @@ static void end_with_the_traffic(struct stream *stream) {
 static void receive(bool is_waiting) {
     struct contrail_message received = is_holding ? held : machine_recv(message, MESSAGE_BYTES);
     is_holding = false;
+    is_caught_up = false;
     traffic_intakes++;
     if (ready_messages > 0) ready_messages--;
     else clock_invalidate();
@@ -172,8 +176,23 @@ void traffic_start(void) {
     if (is_in_setup) machine_exit(0);
 }
 
+static void receive_batch(void) {
+    if (traffic_has_ended) return;
+    if (ready_messages == 0 && !is_holding) traffic_request("wait 0\n");
+    receive(false);
+    while (ready_messages > 0 && !traffic_has_ended) receive(false);
+}
+
+/* What a wait is for may have come in time, while the guest was busy. So that is taken in first. */
 static void expire_timers(void) {
-    if (timers_earliest() != NEVER) timers_expire(clock_recent());
+    /* The rest of one batch, and a new one. Either may be two messages that were not announced. */
+    enum { MOST_LOOKS = 4 };
+    if (timers_earliest() == NEVER) return;
+    int64_t now = clock_recent();
+    bool may_look = traffic_is_live && !is_read_by_program;
+    for (int look = 0; may_look && look < MOST_LOOKS; look++)
+        if (!is_caught_up && timers_earliest() <= now) receive_batch();
+    timers_expire(now);
 }
 
 void traffic_wait(void) {
@@ -187,9 +206,7 @@ void traffic_wait(void) {
 
 void traffic_poll(void) {
     if (traffic_has_ended) return;
-    if (ready_messages == 0 && !is_holding) traffic_request("wait 0\n");
-    receive(false);
-    while (ready_messages > 0 && !traffic_has_ended) receive(false);
+    receive_batch();
     expire_timers();
 }
 

@@ -65,6 +65,19 @@ fn a_program_that_aborts_or_leaves_bytes_unread_resets_its_peer() {
 }
 
 #[test]
+fn a_program_that_has_asked_for_a_reset_gives_one_when_it_crashes() {
+    let source = r#"static void run(void) {
+        int client = next_client();
+        read(client, block, 1);
+        SET(client, SOL_SOCKET, SO_LINGER, struct linger, 1, 0);
+        write(client, "half", 4);
+        setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
+        __builtin_trap();
+    }"#;
+    check(source, |service| service.read_to_end(&service.client(b"?")), &["connection reset"]);
+}
+
+#[test]
 fn what_had_arrived_can_be_read_after_a_write_has_failed() {
     let source = r#"static void run(void) {
         long total = 0, count;
