@@ -7,7 +7,7 @@
 **The cause.** The kit dropped the option, and the protocol had no request for a reset.
 
 **The fix.** The protocol has `abort`. The kit sends it where Linux resets: for that option, for unread input and for a client
-that was never accepted, at a close and at the exit. A guest that ends in a fault sends none, so
-the option is also set on the recorder's socket. Its unread input alone then brings no reset.
+that was never accepted, at a close and at the exit. A guest that ends in a fault sends none, so the option is also set on the
+recorder's socket.
 
 **Tests.** `a_program_that_aborts_or_leaves_bytes_unread_resets_its_peer`.

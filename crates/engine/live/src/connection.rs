@@ -30,6 +30,8 @@ pub(crate) struct Connection {
     pub(crate) is_paused: bool,
     /// The guest has sent nothing since the peer's last bytes.
     is_unanswered: bool,
+    /// It is a client to which the guest has neither sent anything nor ended its output.
+    is_unserved: bool,
     pub(crate) output: Output,
     /// The guest wants a reset even if every byte is sent.
     resets_on_close: bool,
@@ -73,6 +75,10 @@ pub(crate) enum Input<'a> {
 impl Connection {
     pub(crate) fn new(socket: TcpStream, peer: SocketAddr, origin: Origin) -> Connection {
         _ = socket.set_nodelay(true);
+        let is_unserved = origin == Origin::Accepted;
+        if is_unserved {
+            reset_when_closed(&socket);
+        }
         Connection {
             socket,
             peer,
@@ -83,6 +89,7 @@ impl Connection {
             input_has_ended: false,
             is_paused: false,
             is_unanswered: false,
+            is_unserved,
             output: Output::Open,
             resets_on_close: false,
             failure: None,
@@ -148,6 +155,10 @@ impl Connection {
         self.origin == Origin::Accepted && self.output != Output::Closed && self.failure.is_none()
     }
 
+    pub(crate) fn may_be_unread(&self) -> bool {
+        self.is_live_client() && (self.is_unserved || self.is_unanswered)
+    }
+
     pub(crate) fn waits_for_the_guest(&self) -> bool {
         self.is_unanswered || self.is_paused || self.has_input()
     }
@@ -201,6 +212,7 @@ impl Connection {
             return;
         }
         self.is_unanswered = false;
+        self.note_served();
         if self.unsent.is_empty() {
             let written = match write_some(&self.socket, bytes) {
                 Ok(written) => written,
@@ -218,9 +230,15 @@ impl Connection {
         }
     }
 
+    fn note_served(&mut self) {
+        if std::mem::take(&mut self.is_unserved) {
+            self.choose_how_to_close();
+        }
+    }
+
     /// Linux is told beforehand, so that the choice holds even if the recorder is killed.
     fn choose_how_to_close(&self) {
-        let resets = self.resets_on_close || self.has_unsent();
+        let resets = self.resets_on_close || self.is_unserved || self.has_unsent();
         _ = sockopt::set_socket_linger(&self.socket, resets.then_some(Duration::ZERO));
     }
 
@@ -244,6 +262,7 @@ impl Connection {
     }
 
     pub(crate) fn end_output(&mut self, output: Output) {
+        self.note_served();
         self.output = self.output.max(output);
         if self.output == Output::ShutDown && self.unsent.is_empty() && self.failure.is_none() {
             _ = self.socket.shutdown(Shutdown::Write);

@@ -31,8 +31,8 @@ impl ExitTimer {
         self.started_at.elapsed() >= PEERS_TIME
     }
 
-    /// Whether a guest that is still sending must be cut off, so that it has time to exit by itself.
-    pub(crate) fn has_run_out_for_sending(&self) -> bool {
+    /// Whether the traffic must end, so that the guest has time to exit by itself.
+    pub(crate) fn has_run_out_for_traffic(&self) -> bool {
         self.work() >= MOST_WORK / 2 || self.has_run_out_for_peers()
     }
 

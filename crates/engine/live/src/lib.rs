@@ -25,6 +25,7 @@ use std::{
     collections::{HashSet, VecDeque},
     io::{self, ErrorKind},
     net::SocketAddr,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -69,13 +70,16 @@ pub struct Bridge {
     /// It starts when the stop is noticed.
     exit_timer: Option<ExitTimer>,
     phase: Phase,
+    /// A guest that gets no [`Notice::Stop`] takes the end of its traffic for a clean end of every
+    /// input. This is set if that may have cut a message. What it makes of that must reach nobody.
+    is_misled: bool,
 }
 
 /// How much the guest has been told of the stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     Serving,
-    /// It has had [`Notice::Stop`], and may finish sending.
+    /// It has had [`Notice::Stop`], and may finish what it has begun.
     Stopping,
     /// Its traffic has ended.
     Stopped,
@@ -125,7 +129,13 @@ impl Bridge {
             stop,
             exit_timer: None,
             phase: Phase::Serving,
+            is_misled: false,
         })
+    }
+
+    /// Will hold the error, if what the guest prints is lost though its reader has not left.
+    pub fn output_failure(&self) -> Arc<OnceLock<io::Error>> {
+        self.standard_output.failure.clone()
     }
 
     fn guest_clock(&mut self) -> Time {
@@ -138,7 +148,7 @@ impl Bridge {
     fn exit_timer(&mut self) -> Option<&ExitTimer> {
         if self.exit_timer.is_none() && self.stop.is_cancelled() {
             self.exit_timer = Some(ExitTimer::start());
-            self.network.stop();
+            self.network.free_ports();
         }
         self.exit_timer.as_ref()
     }
@@ -164,17 +174,17 @@ impl Bridge {
             if let Err(error) = self.surroundings.files.collect(&mut self.inbox) {
                 self.warn_once(error.to_string());
             }
-            if self.exit_timer().is_some() {
-                self.collect_while_stopping();
-            } else {
-                self.standard_input.take_if(|input| input.collect(&mut self.inbox));
-                if self.inbox.is_empty() && !self.can_bring_more() {
-                    break;
-                }
-                self.collect(began, limit);
+            self.follow_the_stop();
+            if self.phase == Phase::Stopped {
+                break;
             }
+            self.standard_input.take_if(|input| input.collect(&mut self.inbox));
+            if self.inbox.is_empty() && !self.can_bring_more() {
+                break;
+            }
+            self.collect(began, limit);
             if self.inbox.is_empty() && limit.is_some_and(|limit| limit <= began) {
-                return self.phase == Phase::Stopped;
+                return false;
             }
         }
         true
@@ -190,35 +200,33 @@ impl Bridge {
         if self.alarm.take_if(|alarm| *alarm <= now).is_some() {
             self.inbox.notify(Notice::Alarm);
         }
-        if self.inbox.is_empty() && self.deadline.is_some_and(|deadline| deadline <= began) {
-            self.inbox.notify(Notice::Timer);
-        }
         if self.inbox.version == Version::Three
             && let Some(lead) = self.clock.take_step()
         {
             self.inbox.notify_first(Notice::Clock(lead));
         }
+        if self.inbox.is_empty() && self.deadline.is_some_and(|deadline| deadline <= began) {
+            self.inbox.notify(Notice::Timer);
+        }
         self.inbox.announce_batch();
     }
 
-    /// The traffic ends once the guest waits for anything but room to send, or its time is up.
-    fn collect_while_stopping(&mut self) {
-        if self.inbox.version == Version::Three && self.phase == Phase::Serving {
-            self.inbox.notify(Notice::Stop);
-            self.phase = Phase::Stopping;
-        } else if self.phase == Phase::Serving
-            || self.exit_timer().is_some_and(ExitTimer::has_run_out_for_sending)
-        {
-            self.phase = Phase::Stopped;
-        } else if self.deadline.is_some() {
-            self.network.collect(Duration::ZERO, &mut self.inbox);
-            if self.inbox.is_empty() {
-                self.inbox.notify(Notice::Timer);
+    fn follow_the_stop(&mut self) {
+        let Some(is_over) = self.exit_timer().map(ExitTimer::has_run_out_for_traffic) else {
+            return;
+        };
+        match (self.phase, self.inbox.version) {
+            (Phase::Serving, Version::Three) => {
+                self.inbox.notify(Notice::Stop);
+                self.phase = Phase::Stopping;
             }
-        } else if self.network.is_sending() {
-            self.network.collect(PAUSE, &mut self.inbox);
-        } else {
-            self.phase = Phase::Stopped;
+            (Phase::Serving, version) => {
+                let may_cut = self.standard_input.is_some() || self.network.may_be_receiving();
+                self.is_misled = version > Version::None && may_cut;
+                self.phase = Phase::Stopped;
+            }
+            _ if is_over => self.phase = Phase::Stopped,
+            _ => {}
         }
     }
 
@@ -252,17 +260,15 @@ impl Bridge {
         }
     }
 
-    /// A guest that gets no [`Notice::Stop`] takes the end of its traffic for a clean end of every
-    /// connection. What it makes of half a message must reach nobody.
-    fn is_misled(&self) -> bool {
-        self.phase == Phase::Stopped && matches!(self.inbox.version, Version::One | Version::Two)
-    }
-
     /// Frees the ports, and passes the guest's last bytes on to the peers that take them.
     fn close(&mut self) {
         self.mention_last_output();
         while let Some((unread, _)) = self.inbox.take(inbox::LONGEST_MESSAGE) {
             self.network.abort(unread);
+        }
+        // Such a guest closes its connections when it exits, so it has crashed if any is open.
+        if self.inbox.version == Version::Three {
+            self.network.abort_unanswered();
         }
         self.network.close_all();
         self.await_room(STANDARD_OUTPUT, None);
@@ -401,7 +407,7 @@ impl Traffic for Bridge {
                 kept.extend(&bytes[bytes.len().saturating_sub(LAST_OUTPUT_BYTES)..]);
                 kept.drain(..kept.len().saturating_sub(LAST_OUTPUT_BYTES));
             }
-            _ if self.is_misled() => {
+            _ if self.is_misled => {
                 let reason = "the guest wrote to it after the stop, which needs a rebuilt guest";
                 self.network.give_up(channel, reason, &mut Inbox::default());
             }

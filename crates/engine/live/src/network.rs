@@ -62,8 +62,6 @@ pub(crate) struct Network {
     next_channel: Channel,
     /// The guest may not have heard of the connections from this one on.
     first_unannounced: Channel,
-    /// Once it is set, nothing more is accepted or read.
-    is_stopping: bool,
     refused_clients: u64,
     buffer: Box<[u8]>,
     warn: fn(&str),
@@ -91,7 +89,6 @@ impl Network {
             lingering: BTreeSet::new(),
             next_channel: FIRST_CHANNEL,
             first_unannounced: FIRST_CHANNEL,
-            is_stopping: false,
             refused_clients: 0,
             buffer: vec![0; LONGEST_MESSAGE].into(),
             warn,
@@ -205,14 +202,24 @@ impl Network {
         unfinished.for_each(|(_, connection)| connection.reset());
     }
 
-    /// Frees the ports, and reads no more.
-    pub(crate) fn stop(&mut self) {
+    /// Resets the connections whose last bytes the guest's program may not have read.
+    pub(crate) fn abort_unanswered(&mut self) {
+        let unanswered = self.connections.extract_if(|_, one| one.may_be_unread());
+        unanswered.for_each(|(_, connection)| connection.reset());
+    }
+
+    /// Whether any client may be in the middle of a message.
+    pub(crate) fn may_be_receiving(&self) -> bool {
+        let mut clients = self.connections.values().filter(|one| one.is_live_client());
+        clients.any(|one| !one.input_has_ended && one.waits_for_the_guest())
+    }
+
+    pub(crate) fn free_ports(&mut self) {
         self.listeners.clear();
-        self.is_stopping = true;
     }
 
     pub(crate) fn close_all(&mut self) {
-        self.stop();
+        self.free_ports();
         if let count @ 1.. = std::mem::take(&mut self.refused_clients) {
             (self.warn)(&format!("clients that were reset for too many connections: {count}"));
         }
@@ -333,7 +340,7 @@ impl Network {
     }
 
     fn pass_input_on(&mut self, channel: Channel, inbox: &mut Inbox) {
-        let is_wanted = |one: &&mut Connection| one.wants_reading() && !self.is_stopping;
+        let is_wanted = |one: &&mut Connection| one.wants_reading();
         let Some(connection) = self.connections.get_mut(&channel).filter(is_wanted) else { return };
         match connection.read(&mut self.buffer) {
             Some(Input::Bytes(bytes)) => {
@@ -355,7 +362,7 @@ impl Network {
     fn report_failure(&mut self, channel: Channel, inbox: &mut Inbox) {
         let Some(connection) = self.connections.get_mut(&channel) else { return };
         let Some(failure) = connection.failure else { return };
-        if connection.input_has_ended || self.is_stopping {
+        if connection.input_has_ended {
             self.abort(channel);
             inbox.notify(match failure {
                 ErrorKind::TimedOut => Notice::TimedOut(channel),

@@ -7,6 +7,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     os::fd::OwnedFd,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -26,6 +27,7 @@ pub(crate) struct StandardOutput {
     unsent: VecDeque<(Channel, VecDeque<u8>)>,
     /// Those that the guest has not closed, and that have not failed.
     files: BTreeMap<Channel, OwnedFd>,
+    pub(crate) failure: Arc<OnceLock<io::Error>>,
 }
 
 impl StandardOutput {
@@ -34,7 +36,7 @@ impl StandardOutput {
         let (output, error) = (stdout().try_clone_to_owned()?, stderr().try_clone_to_owned()?);
         dup2_stdout(&error)?;
         let files = [(STANDARD_OUTPUT, output), (STANDARD_ERROR, error)].into();
-        Ok(StandardOutput { unsent: VecDeque::new(), files })
+        Ok(StandardOutput { files, ..StandardOutput::default() })
     }
 
     pub(crate) fn close(&mut self, channel: Channel) {
@@ -60,7 +62,11 @@ impl StandardOutput {
                 Ok(count) if count == bytes.len() => _ = self.unsent.pop_front(),
                 Ok(count) => _ = bytes.drain(..count),
                 Err(Errno::AGAIN | Errno::INTR) => return,
-                Err(_) => self.give_up(inbox),
+                Err(Errno::PIPE) => self.give_up(inbox),
+                Err(error) => {
+                    _ = self.failure.set(error.into());
+                    self.give_up(inbox);
+                }
             }
         }
     }

@@ -146,8 +146,31 @@ fn a_paused_connection_that_is_reset_is_broken_at_once_and_keeps_its_input() {
 fn what_an_older_guest_sends_after_the_stop_reaches_nobody() {
     let stop = CancellationToken::new();
     let (mut bridge, mut client) = greeted("start 2", stop.clone());
+    client.write_all(b"half").unwrap();
+    while bridge.receive(&Cpu::default(), 99).unwrap().unwrap().channel != FIRST_CHANNEL {}
     stop.cancel();
     while bridge.receive(&Cpu::default(), 99).unwrap().is_some() {}
     bridge.send(FIRST_CHANNEL, b"stored");
     assert_eq!(client.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn an_older_guest_can_send_after_a_stop_that_has_cut_no_message() {
+    let stop = CancellationToken::new();
+    let (mut bridge, mut client) = greeted("start 2", stop.clone());
+    stop.cancel();
+    while bridge.receive(&Cpu::default(), 99).unwrap().is_some() {}
+    bridge.send(FIRST_CHANNEL, b"bye");
+    assert_eq!(client.read(&mut [0; 9]).unwrap(), 3);
+}
+
+#[test]
+fn a_guest_that_is_told_of_the_stop_still_gets_its_alarms_for_four_seconds() {
+    let (stop, began) = (CancellationToken::new(), Instant::now());
+    let (mut bridge, _client) = greeted("start 3", stop.clone());
+    stop.cancel();
+    bytes_before(&mut bridge, "stop");
+    bridge.send(CONTROL_CHANNEL, b"alarm 0\n");
+    let next = bridge.receive(&Cpu::default(), 99).unwrap().map(|message| message.bytes);
+    assert!(next == Some(b"alarm\n") || began.elapsed() >= Duration::from_secs(4));
 }

@@ -16,6 +16,15 @@ size_t send_window;
 /* The streams that have a channel. */
 static struct stream *buckets[BUCKET_COUNT];
 
+static void for_each_channel(void (*visit)(struct stream *)) {
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
+        for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket) visit(each);
+}
+
+static void cut_off(struct stream *stream) {
+    if (stream->family) stream->output_has_ended = true;
+}
+
 /* How many bytes the next write may take. A stream that is not full takes a whole window, so that
  * few replies are split. */
 static size_t room_of(const struct stream *stream) {
@@ -42,6 +51,10 @@ long stream_peek(struct stream *stream, void *bytes, size_t capacity, int flags,
     size_t unread = buffer_length(&stream->unread);
     if (unread <= skipped) {
         if (!stream->input_has_ended) return -EAGAIN;
+        /* The stop may have cut a message. Many programs take an error for its end, and what they
+         * make of it must reach nobody. */
+        if (traffic_is_stopping && traffic_has_ended && stream->error && stream->is_unanswered)
+            for_each_channel(cut_off);
         return stream->error == EPIPE ? 0 : -stream->error;
     }
     size_t length = MIN(capacity, unread - skipped);
@@ -56,6 +69,7 @@ static long read_stream(struct file *file, void *bytes, size_t capacity, int fla
     if (length <= 0) return length;
     bool was_full = stream->peer && room_of(stream->peer) == 0;
     unread_take(stream, length);
+    stream->is_unanswered = true;
     if (was_full) file_changed(&stream->peer->file);
     return length;
 }
@@ -81,12 +95,15 @@ static long write_stream(struct file *file, const void *bytes, size_t length, in
     bool may_stall = ignores_window(stream, flags) && room_of(stream) == 0;
     if (may_stall || is_due_for_a_look(stream)) traffic_poll_if_live();
     if (may_stall) connections_mention_unaccepted();
+    if (may_stall && traffic_has_ended) cut_off(stream);
 
     stream->is_held_back = true;
     if (stream->state != CONNECTED || stream->output_has_ended) return error_or(stream, EPIPE);
     size_t room = ignores_window(stream, flags) ? SIZE_MAX : room_of(stream);
     if (room == 0) return -EAGAIN;
     stream->is_held_back = length > room;
+    stream->is_unanswered = false;
+    stream->was_written_since_stop = traffic_is_stopping;
     length = MIN(length, room);
     if (stream->peer) {
         stream_deliver(stream->peer, bytes, length);
@@ -131,12 +148,17 @@ static bool ends_in_a_reset(const struct stream *stream) {
             stream->origin == UNACCEPTED || (traffic_is_stopping && stream->is_held_back));
 }
 
-static void abort_if_due(struct stream *stream) {
+static void close_channel(struct stream *stream) {
     if (ends_in_a_reset(stream)) traffic_request("abort %u\n", stream->channel);
+    traffic_request("close %u\n", stream->channel);
+}
+
+static void close_at_exit(struct stream *stream) {
+    if (stream->family) close_channel(stream);
 }
 
 void exit_process(int code) {
-    streams_for_each_channel(abort_if_due);
+    if (traffic_is_live) for_each_channel(close_at_exit);
     machine_exit(code);
 }
 
@@ -145,8 +167,7 @@ static void close_stream(struct file *file) {
     socket_withdraw(stream);
     if (stream->channel != NO_CHANNEL) {
         UNLINK(buckets[stream->channel % BUCKET_COUNT], stream, next_in_bucket);
-        abort_if_due(stream);
-        traffic_request("close %u\n", stream->channel);
+        close_channel(stream);
     }
     if (stream->peer) {
         stream->peer->peer = NULL;
@@ -232,9 +253,23 @@ void stream_fail(struct stream *stream, int error) {
     stream_end_input(stream);
 }
 
-void streams_for_each_channel(void (*visit)(struct stream *)) {
-    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
-        for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket) visit(each);
+/* The end of a traffic file is that of every input. But after a stop, more may have been coming. */
+static void end_with_the_traffic(struct stream *stream) {
+    bool is_open = !stream->input_has_ended && (stream->file.flags & O_ACCMODE) != O_WRONLY;
+    if (traffic_is_stopping && is_open) stream->error = stream->family ? ECONNRESET : EIO;
+    stream_end_input(stream);
+}
+
+void streams_end_all_input(void) {
+    for_each_channel(end_with_the_traffic);
+}
+
+static void note_cut_short(struct stream *stream) {
+    stream->is_held_back |= stream->was_written_since_stop;
+}
+
+void streams_note_cut_short(void) {
+    for_each_channel(note_cut_short);
 }
 
 SYSCALL(pipe2, int fds[2], int flags) {

@@ -37,6 +37,9 @@ struct stream {
     bool input_has_ended, output_has_ended, is_paused;
     /* Its last write did not take all that the program had. */
     bool is_held_back;
+    /* It was read from since it was last written to. */
+    bool is_unanswered;
+    bool was_written_since_stop;
     /* How often it was written to since `traffic_intakes` was `intakes`. */
     unsigned unchecked_writes, intakes;
     /* A failure that the program has not yet been told of. */
@@ -79,7 +82,10 @@ void stream_end_input(struct stream *stream);
 void stream_break(struct stream *stream, int error);
 /* The other end is gone. What it had sent can be read, and then comes the error. */
 void stream_fail(struct stream *stream, int error);
-void streams_for_each_channel(void (*visit)(struct stream *));
+/* The traffic has ended. */
+void streams_end_all_input(void);
+/* The program is about to be ended, though it has not finished its work. */
+void streams_note_cut_short(void);
 
 /* unread.c */
 void stream_set_paused(struct stream *stream, bool is_paused);

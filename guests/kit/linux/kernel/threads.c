@@ -5,6 +5,7 @@
 
 #include "memory.h"
 #include "signals.h"
+#include "streams.h"
 #include "traffic.h"
 
 /* A time slice is counted in system calls and atomic operations, since a guest cannot count its
@@ -50,7 +51,7 @@ static void begin_slice(void) {
 
 static bool was_signalled;
 
-/* No more input will come, and every thread waits. The program gets one SIGTERM, if it wants that.
+/* The run is ending, and every thread waits. The program gets one SIGTERM, if it wants that.
  */
 static void terminate(void) {
     static bool is_exiting;
@@ -58,10 +59,13 @@ static void terminate(void) {
         was_signalled = true;
         signal_send(NULL, SIGTERM, (struct signal_cause){.code = SI_USER});
         /* A program that blocks signals while it waits takes them once its wait times out. */
-        if (process_signals) timers_expire(timers_earliest());
+        if (process_signals && !traffic_is_live) timers_expire(timers_earliest());
         return;
     }
     /* The recorder ended the run, which is no failure of the program. */
+    if (was_signalled) streams_note_cut_short();
+    /* As at a SIGTERM on Linux, no exit handler may run, since it would take the work for done. */
+    if (traffic_is_stopping) exit_process(0);
     if (is_exiting || thread_count > 1 || exited.thread) exit_process(0);
     is_exiting = true;
     thread_end_wait(current_thread, 0);

@@ -132,13 +132,6 @@ static void obey(char *rest, bool is_waiting) {
     }
 }
 
-/* The end of a traffic file is that of every input. But after a stop, more may have been coming,
- * and what the program makes of half a message must reach nobody. */
-static void end_with_the_traffic(struct stream *stream) {
-    if (!traffic_is_stopping) stream_end_input(stream);
-    else if ((stream->file.flags & O_ACCMODE) != O_WRONLY) stream_fail(stream, ECONNRESET);
-}
-
 static void receive(bool is_waiting) {
     struct contrail_message received = is_holding ? held : machine_recv(message, MESSAGE_BYTES);
     is_holding = false;
@@ -150,7 +143,7 @@ static void receive(bool is_waiting) {
     struct stream *stream = stream_on_channel(received.channel);
     if (received.length == 0) {
         traffic_has_ended = true;
-        streams_for_each_channel(end_with_the_traffic);
+        streams_end_all_input();
     } else if (stream) {
         stream_deliver(stream, message, received.length);
     } else if (received.channel == CONTROL_CHANNEL) {
@@ -215,7 +208,7 @@ void traffic_poll_if_live(void) {
 }
 
 bool traffic_can_dial(void) {
-    return had_setup && !traffic_has_ended && !traffic_is_stopping;
+    return had_setup && !traffic_has_ended;
 }
 
 /* For a program that reads its messages itself. */

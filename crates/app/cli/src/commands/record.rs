@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use contrail_recording::{Cadence, Error, Options, PipedTraffic, Traffic, TrafficReader};
+use contrail_recording::{Cadence, Error, Options, PipedTraffic, TrafficReader};
 
 use super::destination::{Destination, Run};
 use crate::{exit::bad_input, live::Live, progress, signals::Signals, spooling::SpoolRoot, values};
@@ -64,22 +64,28 @@ async fn record(arguments: &Arguments, path: &Path) -> anyhow::Result<()> {
         bar,
     };
     let watch_signals = || Signals::watch().context("cannot watch for signals");
-    let (traffic, bar, signals): (Box<dyn Traffic>, _, _) = if live.is_wanted() {
+    if live.is_wanted() {
         let signals = watch_signals()?;
-        (Box::new(live.bridge(guest, signals.end_run.clone())?), live.progress_bar(), signals)
-    } else {
-        let (file, size) = open(path).with_context(|| reading(path)).map_err(bad_input)?;
-        let bar = progress::bar("recording", size);
-        let file = bar.wrap_read(file);
-        if size.is_some() {
-            let mut traffic = TrafficReader::new(file).map_err(Error::from)?;
-            return destination.record(&run(bar), &mut traffic).await;
-        }
-        let signals = watch_signals()?;
-        let pipe = PipedTraffic::new(file, signals.end_run.clone()).map_err(Error::from)?;
-        (Box::new(pipe), bar, signals)
-    };
-    destination.record_unrepeatable(&run(bar), traffic, spools, &signals).await
+        let bridge = Box::new(live.bridge(guest, signals.end_run.clone())?);
+        let failure = bridge.output_failure();
+        destination
+            .record_unrepeatable(&run(live.progress_bar()), bridge, spools, &signals)
+            .await?;
+        return match failure.get() {
+            Some(error) => Err(anyhow!("what the guest printed is only recorded: {error}")),
+            None => Ok(()),
+        };
+    }
+    let (file, size) = open(path).with_context(|| reading(path)).map_err(bad_input)?;
+    let bar = progress::bar("recording", size);
+    let file = bar.wrap_read(file);
+    if size.is_some() {
+        let mut traffic = TrafficReader::new(file).map_err(Error::from)?;
+        return destination.record(&run(bar), &mut traffic).await;
+    }
+    let signals = watch_signals()?;
+    let pipe = PipedTraffic::new(file, signals.end_run.clone()).map_err(Error::from)?;
+    destination.record_unrepeatable(&run(bar), Box::new(pipe), spools, &signals).await
 }
 
 fn reading(path: &Path) -> String {

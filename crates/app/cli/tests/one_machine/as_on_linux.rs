@@ -34,9 +34,15 @@ struct Service {
     seen: Vec<String>,
 }
 
-/// Both builds of `source`, and their `peers`, must see what is `expected`.
+/// Like [`compare`], and the recording must replay.
 #[track_caller]
 fn check(source: &str, peers: impl Fn(&mut Service), expected: &[&str]) {
+    compare(source, peers, expected).folder.ok("contrail replay rec");
+}
+
+/// Both builds of `source`, and their `peers`, must see what is `expected`.
+#[track_caller]
+fn compare(source: &str, peers: impl Fn(&mut Service), expected: &[&str]) -> Program {
     let program = Program::build(source);
     for (build, start) in
         [("native", Program::native as fn(&Program) -> Service), ("recorded", Program::recorded)]
@@ -46,7 +52,7 @@ fn check(source: &str, peers: impl Fn(&mut Service), expected: &[&str]) {
         assert_eq!(service.seen, expected, "in the {build} build");
         service.stop();
     }
-    program.folder.ok("contrail replay rec");
+    program
 }
 
 /// The same for a program that needs no peer.

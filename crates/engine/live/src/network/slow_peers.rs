@@ -60,12 +60,6 @@ impl Network {
         })
     }
 
-    /// Whether the guest may still be given room to send more.
-    pub(crate) fn is_sending(&self) -> bool {
-        let is_sending = |it: &Connection| it.output == Output::Open && it.has_unsent();
-        !self.queue.is_empty() || self.connections.values().any(is_sending)
-    }
-
     pub(crate) fn has_lingering(&self) -> bool {
         !self.lingering.is_empty()
     }

@@ -5,7 +5,9 @@ use std::{
     net::Shutdown,
 };
 
-use super::{Program, Service, check, reset};
+use rustix::process::Signal;
+
+use super::{Program, Service, check, compare, reset};
 
 #[test]
 fn a_reset_is_an_error_after_the_last_bytes_and_a_half_close_is_none() {
@@ -109,10 +111,13 @@ fn a_program_that_only_writes_learns_that_its_client_has_left() {
 #[test]
 fn a_stop_does_not_make_a_program_commit_half_of_its_input() {
     for input in ["next_client()", "STDIN_FILENO"] {
-        let source = r#"static void run(void) {
-            int backend = dial_backend(), input = INPUT;
+        let source = r#"static int backend;
+        static void commit(void) { write(backend, "COMMIT", 6); }
+        static void run(void) {
+            backend = dial_backend();
+            atexit(commit);
+            int input = INPUT;
             while (read(input, block, 100) > 0) say("some");
-            write(backend, "COMMIT", 6);
         }"#;
         let peers = |service: &mut Service| {
             let (backend, _client) = (service.dialled(), service.client(b"half"));
@@ -148,10 +153,82 @@ fn a_handler_of_sigterm_can_still_send_and_then_every_connection_fails() {
 }
 
 #[test]
+fn a_reply_that_goes_on_after_sigterm_and_never_ends_is_reset() {
+    let program = Program::build(
+        r#"static void run(void) {
+            signal(SIGTERM, do_nothing);
+            for (int client = next_client();; usleep(100000)) write(client, "row\n", 4);
+        }"#,
+    );
+    let mut service = program.recorded();
+    let mut client = service.client(b"");
+    client.read_exact(&mut [0]).unwrap();
+    service.stop();
+    service.read_to_end(&client);
+    assert_eq!(service.seen, ["connection reset"]);
+}
+
+#[test]
+fn a_program_can_save_its_state_after_the_stop_has_failed_an_idle_client() {
+    let program = Program::build(
+        r#"static void run(void) {
+            signal(SIGTERM, do_nothing);
+            int backend = dial_backend(), client = next_client();
+            while (read(client, block, 100) > 0) write(client, "+", 1);
+            write(backend, "SAVE", 4);
+        }"#,
+    );
+    let mut service = program.recorded();
+    let (backend, mut client) = (service.dialled(), service.client(b"1"));
+    client.read_exact(&mut [0]).unwrap();
+    service.stop();
+    service.read_to_end(&backend);
+    assert_eq!(service.seen, ["4 bytes, and a clean end"]);
+}
+
+#[test]
+fn a_stop_does_not_end_a_timeout() {
+    let program = Program::build(
+        r#"static void run(void) {
+            signal(SIGTERM, do_nothing), sighold(SIGTERM);
+            say("ready");
+            report(poll(NULL, 0, 3600000));
+        }"#,
+    );
+    let mut service = program.recorded();
+    service.hear(1);
+    service.stop();
+    service.hear(1);
+    assert_eq!(service.seen, ["ready"]);
+}
+
+#[test]
+fn a_client_that_was_never_accepted_is_reset_by_a_crash_or_a_kill() {
+    let source = r#"static void run(void) {
+        await_events(listener, POLLIN);
+        setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
+        say("it waits");
+        await_the_test();
+        __builtin_trap();
+    }"#;
+    for end in [Service::go_on, |service: &mut Service| service.signal(Signal::KILL)] {
+        let peers = |service: &mut Service| {
+            let client = service.client(b"");
+            service.hear(1);
+            end(service);
+            service.read_to_end(&client);
+        };
+        compare(source, peers, &["it waits", "connection reset"]);
+    }
+}
+
+#[test]
 fn standard_output_has_only_what_the_program_printed_and_can_lose_its_reader() {
     let source = r#"static void run(void) { say("all"); }"#;
     check(source, |service| service.hear(usize::MAX), &["all"]);
     let program = Program::build(r#"static void run(void) { while (say("y") > 0) continue; }"#);
     let script = "timeout 300 $PROGRAM record guest.elf --stdio --out rec -- 1 | head -n 1";
     assert_eq!(program.folder.ok(script), "y\n");
+    let script = "contrail record guest.elf --stdio --out lost -- 1 >/dev/full";
+    program.folder.fails(script, 1, &["No space left"]);
 }

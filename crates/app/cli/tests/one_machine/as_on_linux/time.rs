@@ -49,15 +49,15 @@ fn timeouts_and_readings_count_from_the_end_of_the_computing_before_them() {
 #[test]
 fn a_wait_does_not_time_out_if_its_bytes_had_come_behind_those_of_others() {
     let source = r#"static void run(void) {
-        int first = next_client(), other = next_client(), last = next_client();
+        int first = next_client(), other = next_client();
         say("ready");
-        read(first, block, 1);
-        report(ppoll(&(struct pollfd){last, POLLIN}, 1, &(struct timespec){0, 1}, NULL));
+        recv(first, block, 16384, MSG_WAITALL);
+        report(ppoll(&(struct pollfd){first, POLLIN}, 1, &(struct timespec){0, 1}, NULL));
     }"#;
     let peers = |service: &mut Service| {
-        let mut clients = [(); 3].map(|()| service.client(b""));
+        let [mut first, mut other] = [(); 2].map(|()| service.client(b""));
         service.hear(1);
-        service.while_paused(|| clients.iter_mut().for_each(|it| it.write_all(b"!").unwrap()));
+        service.while_paused(|| first.write_all(&[7; 20_000]).and(other.write_all(b"!"))).unwrap();
         service.hear(1);
     };
     check(source, peers, &["ready", "1"]);
