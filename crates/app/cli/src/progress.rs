@@ -1,13 +1,29 @@
 //! Progress bars. They draw on standard error, and only when that is a terminal.
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    sync::{LazyLock, Mutex},
+    time::Duration,
+};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle, WeakProgressBar};
+use tokio::sync::{mpsc, oneshot};
 
 const REDRAW_EVERY: Duration = Duration::from_millis(200);
+const WRITES_WAITING_MAX: usize = 1 << 16;
 
 /// The bar on the terminal, if there is one.
 static SHOWN: Mutex<Option<WeakProgressBar>> = Mutex::new(None);
+
+type Write = Box<dyn FnOnce() + Send>;
+
+/// Leads to the one thread that waits for standard error on a recorder's behalf.
+static LATER: LazyLock<mpsc::Sender<Write>> = LazyLock::new(|| {
+    let (sender, mut writes) = mpsc::channel::<Write>(WRITES_WAITING_MAX);
+    std::thread::spawn(move || {
+        std::iter::from_fn(|| writes.blocking_recv()).for_each(|write| write())
+    });
+    sender
+});
 
 /// A bar with the time left, or a spinner if the total is unknown. Dropping it erases it.
 pub(crate) fn bar(doing: &'static str, total: Option<u64>) -> ProgressBar {
@@ -33,4 +49,21 @@ pub(crate) fn aside<T>(write: impl FnOnce() -> T) -> T {
         Some(bar) => bar.suspend(write),
         None => write(),
     }
+}
+
+/// Has `write` run on another thread, since standard error may block, and no guest or save must wait for
+/// it. If too many are waiting, this one is dropped.
+pub(crate) fn later(write: impl FnOnce() + Send + 'static) {
+    _ = LATER.try_send(Box::new(write));
+}
+
+pub(crate) fn say_later(line: String) {
+    later(move || aside(|| say!("{line}")));
+}
+
+/// Waits for all that was left for [`later`].
+pub(crate) async fn catch_up() {
+    let (tell, told) = oneshot::channel();
+    _ = LATER.send(Box::new(|| _ = tell.send(()))).await;
+    _ = told.await;
 }

@@ -43,6 +43,11 @@ impl RecordingFolder {
         Ok(folder)
     }
 
+    /// For a run that cannot be recorded again. If its manifest is missing, it may have been lost.
+    pub(crate) fn keep_chunks(&mut self) {
+        self.owns_chunks = false;
+    }
+
     pub(crate) fn store(&self) -> Result<Arc<dyn ObjectStore>, Error> {
         contrail_recording::create_folder(&self.path)
     }

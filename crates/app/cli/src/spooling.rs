@@ -23,7 +23,7 @@ use crate::{
     cluster,
     exit::{Status, bad_input},
     output::escaped,
-    progress,
+    progress::{self, say_later},
     signals::Signals,
     values, words,
 };
@@ -106,7 +106,9 @@ impl Spooling {
                 return outcome;
             }
             let path = spool.path().display();
-            say!("The run has ended, and is being sent. Ctrl-C leaves the rest in {path}.");
+            say_later(format!(
+                "The run has ended, and is being sent. Ctrl-C leaves the rest in {path}."
+            ));
             sender.await
         };
         let out_of_time = async {
@@ -138,7 +140,7 @@ impl Spooling {
 
 impl Leftovers {
     pub(crate) fn start(root: &Path, login: Login) -> Leftovers {
-        let mention = |path: &Path, outcome| progress::aside(|| mention_leftover(path, &outcome));
+        let mention = |path: &Path, outcome| say_later(leftover_news(path, &outcome));
         let end = CancellationToken::new();
         let sending = keep_sending_leftovers(root.into(), login, end.clone(), mention);
         Leftovers { sender: on_own_thread(sending), end }
@@ -167,20 +169,23 @@ impl Announcer {
     fn announce(&mut self, report: Report<'_>) {
         self.is_in_outage
             .send_replace(matches!(report, Report::Failed(error) if error.is_outage()));
-        progress::aside(|| match report {
+        match report {
             Report::Saved(manifest, saved) => {
                 if let Some(wanted) = self.wanted_name.take() {
-                    cluster::mention_other_name(&wanted, &saved.name);
+                    let given = saved.name.clone();
+                    progress::later(move || {
+                        progress::aside(|| cluster::mention_other_name(&wanted, &given))
+                    });
                 }
                 mention_length(manifest);
             }
-            Report::KeptWithDamage(error) => say!("Still recording, but {error}"),
+            Report::KeptWithDamage(error) => say_later(format!("Still recording, but {error}")),
             Report::Failed(error) => self.warn(error),
             Report::Recovered => {
                 self.last_warning = None;
-                say!("The cluster takes the run again.");
+                say_later("The cluster takes the run again.".into());
             }
-        });
+        }
     }
 
     fn warn(&mut self, error: &Error) {
@@ -192,10 +197,10 @@ impl Announcer {
         if !is_repeat {
             self.last_warning = Some(Warning { at: Instant::now(), is_of_outage, kind });
             let (error, spool) = (error.to_string(), self.spool.display());
-            say!(
+            say_later(format!(
                 "warning: the run waits in {spool}, and sending is tried again: {}",
                 escaped(&error)
-            );
+            ));
         }
     }
 }
@@ -204,11 +209,11 @@ impl Announcer {
 pub(crate) fn mention_length(manifest: &Manifest) {
     if manifest.facts().end == Ending::CutShort {
         let instructions = words::counted(manifest.facts().instructions.0, "instruction");
-        say!("Saved the first {instructions} as {}", manifest.id());
+        say_later(format!("Saved the first {instructions} as {}", manifest.id()));
     }
 }
 
-pub(crate) fn mention_leftover(path: &Path, outcome: &Result<SavedRecording, Error>) {
+pub(crate) fn leftover_news(path: &Path, outcome: &Result<SavedRecording, Error>) -> String {
     let path = path.display();
     let line = match outcome {
         Ok(SavedRecording { name, id, .. }) => {
@@ -219,7 +224,7 @@ pub(crate) fn mention_leftover(path: &Path, outcome: &Result<SavedRecording, Err
             "warning: an earlier run stays in {path}, until `contrail upload {path}` sends it: {error}"
         ),
     };
-    say!("{}", escaped(&line));
+    escaped(&line).to_string()
 }
 
 fn how_to_send(spool: &Path) -> String {

@@ -69,7 +69,11 @@ pub async fn keep_sending_leftovers(
             }
             match send_leftover(&path, &login).await {
                 Ok(None) | Err(Error::InUse) => {}
-                Ok(Some(saved)) => report(&path, Ok(saved)),
+                Ok(Some(saved)) => {
+                    report(&path, Ok(saved));
+                    // On a read-only disk it is still there.
+                    refused.insert(path, None);
+                }
                 Err(Error::Client(contrail_client::Error::Unreachable(_))) => break,
                 // It may concern this spool alone, and must not hold up the others.
                 Err(error) if error.is_outage() => {}

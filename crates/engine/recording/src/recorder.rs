@@ -265,7 +265,14 @@ fn record_with(
         }
         cadence => (cadence, None, None),
     };
-    let slack = limits.filter(|_| is_live).map_or(Slack::NONE, |limits| limits.live_slack);
+    let slack = match limits {
+        Some(limits) if is_live => limits.live_slack,
+        // A pipe's writer may wait for a slow disk, but not for one that hangs.
+        Some(limits) if traffic.can_fall_silent() => {
+            Slack { backlog_bytes: 0, ..limits.live_slack }
+        }
+        _ => Slack::NONE,
+    };
     let (uploader, output_hasher) = (Uploader::new(&storage, saving, slack), output_hasher()?);
     let mut recorder = Recorder {
         committer: Committer::start(uploader.writer().clone())?,
@@ -411,11 +418,10 @@ impl Recorder<'_> {
         }
         let last = self.draft(end, OpenChunks::End, PartKind::Last)?;
         self.committer.submit(last);
+        // Nor must a service's port, or a pipe's writer, wait for the disk.
+        let finished = if saves_first { self.world.calls.traffic.finish() } else { Ok(()) };
         let manifest = self.committer.close()?.expect("the last draft was stored");
-        if saves_first {
-            self.world.calls.traffic.finish()?;
-        }
-        Ok(manifest)
+        Ok(finished.map(|()| manifest)?)
     }
 
     /// Saves the run so far, and lets the service that it records go on.

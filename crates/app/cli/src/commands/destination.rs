@@ -5,14 +5,15 @@ use std::{
     ops::ControlFlow,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Context;
 use bytesize::ByteSize;
 use contrail_api::NewUpload;
 use contrail_recording::{
-    Error, Notice, Options, Progress, Recording, Reserve, Retention, Saving, Traffic,
-    record_and_save, serve_unrecorded,
+    Ending, Error, Notice, Options, Progress, Recording, RecordingId, Reserve, Retention, Saving,
+    Traffic, record_and_save, serve_unrecorded,
 };
 use contrail_spool::{Address, recording_store};
 use indicatif::{HumanCount, ProgressBar};
@@ -22,13 +23,17 @@ use super::info;
 use crate::{
     cluster::{self, Cluster},
     exit::bad_input,
-    output, progress,
+    output,
+    progress::{self, say_later},
     pulse::Pulse,
     recording_folder::RecordingFolder,
     signals::Signals,
     spooling::{Leftovers, SpoolRoot, Spooling, mention_length},
     values,
 };
+
+/// How long a recorder that was told to exit waits for a standard error that blocks.
+const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("place").args(["out", "upload"]).required(true))]
@@ -71,12 +76,14 @@ impl Destination {
             let _folder = claim(path)?;
             let outcome =
                 recording_store(path).and_then(|store| run.record(store, traffic, saving));
+            progress::catch_up().await;
             return self.describe(&outcome.map_err(|error| failure(error, path.display()))?).await;
         }
         let (name, labels) = (self.name(), self.labels.iter().cloned().collect());
         let request = NewUpload { name, labels, ..NewUpload::default() };
         let upload = self.cluster.lasting_client()?.streamed_upload(&request).await?;
         let outcome = run.record(upload.store.clone(), traffic, saving);
+        progress::catch_up().await;
         if let Some(saved) = upload.saved() {
             cluster::mention_other_name(&request.name, &saved.name);
         }
@@ -87,20 +94,24 @@ impl Destination {
     pub(crate) async fn record_unrepeatable(
         &self,
         run: &Run<'_>,
-        mut traffic: Box<dyn Traffic>,
+        traffic: Box<dyn Traffic>,
         spools: &SpoolRoot,
         signals: &Signals,
     ) -> anyhow::Result<()> {
         let Some(path) = &self.out else {
-            return self.record_through_spool(run, traffic, &spools.path()?, signals).await;
+            let id = self.record_through_spool(run, traffic, &spools.path()?, signals).await;
+            finish_saying(signals).await;
+            return match self.json {
+                true => {
+                    let (id, client) = (id?, self.cluster.client()?);
+                    self.describe(&Recording::open(client.recording_store(id)).await?).await
+                }
+                false => output::line(id?),
+            };
         };
-        let _folder = claim(path).map_err(|error| run.cannot_begin(&mut *traffic, error))?;
-        let saving = run.saving_to_disk(path, announce);
-        let mut pulse = Pulse::start(path, saving.latest_event.clone());
-        let outcome =
-            recording_store(path).and_then(|store| run.record(store, &mut *traffic, Some(saving)));
-        let outcome = outcome.inspect(|recording| pulse.end_with(recording));
-        self.describe(&outcome.map_err(|error| failure(error, path.display()))?).await
+        let recording = run.record_into_folder(path, traffic);
+        finish_saying(signals).await;
+        self.describe(&recording?).await
     }
 
     async fn record_through_spool(
@@ -109,7 +120,7 @@ impl Destination {
         mut traffic: Box<dyn Traffic>,
         root: &Path,
         signals: &Signals,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<RecordingId> {
         let login = self.cluster.login()?;
         let address = Address::new(&login, self.name(), self.labels.iter().cloned().collect());
         let no_spool = || format!("cannot make a spool in {} (--spool moves it)", root.display());
@@ -119,7 +130,8 @@ impl Destination {
         let spooling = spooling.map_err(|error| run.cannot_begin(&mut *traffic, error))?;
 
         let (spool, path) = (spooling.spool.clone(), spooling.spool.path().to_owned());
-        let store = if is_live(&mut *traffic) { spool.store() } else { spool.paced_store() };
+        let is_service = is_live(&mut *traffic);
+        let store = if is_service { spool.store() } else { spool.paced_store() };
         let (retention, latest_event) = (spool.retention.clone(), spool.latest_event.clone());
         // Only the cluster's acknowledgement makes a length saved, so the spool's is not announced.
         let saving = run.saving_to_disk(&path, move |notice| match notice {
@@ -131,6 +143,10 @@ impl Destination {
             run.record(store, &mut *traffic, Some(Saving { retention, latest_event, ..saving }));
         // The service's next process needs the port, and the upload may take hours yet.
         drop(traffic);
+        if is_service && outcome.as_ref().is_ok_and(|run| run.facts().end == Ending::Fault) {
+            // A service that has crashed is started again only once this process has gone.
+            signals.exit_soon.cancel();
+        }
         let id = outcome.map(|recording| recording.id());
         let sent = spooling.finish(signals).await;
         if sent.is_ok() {
@@ -139,14 +155,7 @@ impl Destination {
         if let (Err(error), Err(_)) = (&id, &sent) {
             say!("warning: {error}");
         }
-        let id = sent.and(id.map_err(|error| failure(error, path.display())))?;
-        match self.json {
-            true => {
-                let store = self.cluster.client()?.recording_store(id);
-                self.describe(&Recording::open(store).await?).await
-            }
-            false => output::line(id),
-        }
+        sent.and(id.map_err(|error| failure(error, path.display())))
     }
 
     fn name(&self) -> String {
@@ -163,6 +172,23 @@ impl Destination {
 }
 
 impl Run<'_> {
+    fn record_into_folder(
+        &self,
+        path: &Path,
+        mut traffic: Box<dyn Traffic>,
+    ) -> anyhow::Result<Recording> {
+        let mut folder = claim(path).map_err(|error| self.cannot_begin(&mut *traffic, error))?;
+        let saving = self.saving_to_disk(path, announce);
+        let mut pulse = Pulse::start(path, saving.latest_event.clone());
+        let outcome =
+            recording_store(path).and_then(|store| self.record(store, &mut *traffic, Some(saving)));
+        let outcome = outcome.inspect(|recording| pulse.end_with(recording));
+        if !outcome.as_ref().is_err_and(Error::is_bad_input) {
+            folder.keep_chunks();
+        }
+        outcome.map_err(|error| failure(error, path.display()))
+    }
+
     fn record(
         &self,
         store: Arc<dyn ObjectStore>,
@@ -170,16 +196,23 @@ impl Run<'_> {
         saving: Option<Saving>,
     ) -> Result<Recording, Error> {
         let Run { elf, options, bar, .. } = self;
+        let is_shown = !bar.is_hidden();
         let report = &mut |Progress { instructions, stored_bytes, .. }| {
             let (instructions, stored) = (HumanCount(instructions.0), ByteSize(stored_bytes));
-            bar.set_message(format!("{instructions} instructions, {stored} stored"));
+            if is_shown {
+                let bar = bar.clone();
+                progress::later(move || {
+                    bar.set_message(format!("{instructions} instructions, {stored} stored"))
+                });
+            }
             ControlFlow::Continue(())
         };
         let outcome = match saving {
             Some(saving) => record_and_save(store, elf, traffic, options, report, saving),
             None => contrail_recording::record(store, elf, traffic, options, report),
         };
-        bar.finish_and_clear();
+        let bar = bar.clone();
+        progress::later(move || bar.finish_and_clear());
         outcome
     }
 
@@ -191,12 +224,10 @@ impl Run<'_> {
         let listener = move |notice: Notice<'_>| {
             on_notice(notice);
             let Notice::EndedEarly(reason) = notice else { return };
-            progress::aside(|| {
-                say!(
-                    "RECORDING STOPPED: {reason}. What is saved so far is kept. The service goes \
-                     on, but is NOT RECORDED until it is started again."
-                );
-            });
+            say_later(format!(
+                "RECORDING STOPPED: {reason}. What is saved so far is kept. The service goes on, \
+                 but is NOT RECORDED until it is started again."
+            ));
         };
         Saving {
             listener: Box::new(listener),
@@ -208,7 +239,7 @@ impl Run<'_> {
         }
     }
 
-    /// A folder that is wrongly chosen is refused at once. A disk that is full or broken keeps no live
+    /// A folder that is wrongly chosen is refused at once. A disk that is full or broken keeps no
     /// service from running, and its error is returned when that has ended.
     fn cannot_begin(&self, traffic: &mut dyn Traffic, error: anyhow::Error) -> anyhow::Error {
         let of_disk = match error.downcast_ref() {
@@ -216,17 +247,20 @@ impl Run<'_> {
             _ => error.downcast_ref::<std::io::Error>(),
         };
         let is_trouble = of_disk.is_some_and(|cause| {
-            use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-            matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+            use ErrorKind::{FileTooLarge, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+            matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge | ReadOnlyFilesystem)
                 || rustix::io::Errno::from_io_error(cause) == Some(rustix::io::Errno::IO)
         });
-        if !is_trouble || !is_live(traffic) {
+        if !is_trouble {
             return error;
         }
-        progress::aside(|| {
-            say!("RECORDING STOPPED: {error:#}. The service runs, but is NOT RECORDED.")
-        });
-        serve_unrecorded(self.elf, traffic).map_or_else(bad_input, |()| error)
+        say_later(format!("RECORDING STOPPED: {error:#}. The service runs, but is NOT RECORDED."));
+        if is_live(traffic) {
+            return serve_unrecorded(self.elf, traffic).map_or_else(bad_input, |()| error);
+        }
+        // Whoever writes to a pipe is blocked or killed if nobody reads it.
+        _ = traffic.finish();
+        error
     }
 }
 
@@ -246,10 +280,21 @@ fn failure(error: Error, place: impl std::fmt::Display) -> anyhow::Error {
 }
 
 fn announce(notice: Notice<'_>) {
-    progress::aside(|| match notice {
+    match notice {
         Notice::Saved(manifest) => mention_length(manifest),
-        Notice::NotSaved(error) => say!("Still recording, but {error}"),
+        Notice::NotSaved(error) => say_later(format!("Still recording, but {error}")),
         // The recorder returns that error.
         Notice::EndedEarly(_) => {}
-    });
+    }
+}
+
+async fn finish_saying(signals: &Signals) {
+    let out_of_time = async {
+        signals.exit_soon.cancelled().await;
+        tokio::time::sleep(LAST_WORDS_PATIENCE).await;
+    };
+    tokio::select! {
+        () = progress::catch_up() => {}
+        () = out_of_time => {}
+    }
 }

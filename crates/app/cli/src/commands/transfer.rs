@@ -16,7 +16,7 @@ use crate::{
     output, progress,
     recording_folder::RecordingFolder,
     sandbox::restore_checkpoints,
-    spooling::{SpoolRoot, mention_leftover},
+    spooling::{SpoolRoot, leftover_news},
     values,
 };
 
@@ -108,7 +108,7 @@ impl Upload {
         let (mut found, mut failed) = (foreign.len(), foreign.len());
         for path in leftovers(&root).with_context(unreadable)? {
             let Some(outcome) = send_leftover(&path, &login).await.transpose() else { continue };
-            mention_leftover(&path, &outcome);
+            say!("{}", leftover_news(&path, &outcome));
             found += 1;
             match outcome {
                 Ok(saved) => self.print(&saved.id, &saved.name)?,

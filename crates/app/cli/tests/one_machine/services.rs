@@ -318,10 +318,8 @@ fn a_crowd_of_clients_leaves_the_recorder_enough_descriptors() {
 fn a_disk_that_hangs_for_a_while_is_reported_and_stalls_no_client_and_loses_nothing() {
     let folder = Folder::new();
     let _node = silent_cluster(&folder);
-    folder.write("disk.c", HANGING_DISK);
-    folder.ok("cc -shared -fPIC disk.c -o disk.so");
     let options = format!("{UPLOAD} --spool here --checkpoint-every 14");
-    let mut recorder = Recorder::serve(&folder, "LD_PRELOAD=./disk.so exec", &options);
+    let mut recorder = serve_from_a_disk_that_can_hang(&folder, &options);
     recorder.talk(1);
     folder.write("hang", "");
     // Each message makes five chunks, and that is more than may be on their way to a disk.
@@ -332,4 +330,82 @@ fn a_disk_that_hangs_for_a_while_is_reported_and_stalls_no_client_and_loses_noth
     folder.ok("rm hang");
     recorder.signal(Signal::TERM);
     assert_eq!((recorder.status(), replies(&folder, "here/*")), (Some(LEFT_IN_SPOOL), 1002));
+}
+
+#[test]
+fn a_standard_error_that_nobody_reads_stops_no_save() {
+    let folder = Folder::new();
+    let mut recorder = Recorder::serve(&folder, "exec", "--out rec --checkpoint-every 14");
+    let pipe = format!("/proc/{}/fd/2", recorder.process.id());
+    folder.ok(&format!("! dd if=/dev/zero of={pipe} bs=1 oflag=nonblock"));
+    for served in 1..=3 {
+        recorder.talk(1);
+        await_replies(&folder, "rec", served);
+    }
+    recorder.signal(Signal::TERM);
+    assert_eq!(recorder.status(), Some(0));
+}
+
+#[test]
+fn the_recorder_of_a_crashed_service_exits_though_its_cluster_is_away() {
+    let folder = Folder::new();
+    let _node = silent_cluster(&folder);
+    folder.write("crash.elf", contrail_testkit::glutton_elf(1));
+    let options = format!("--listen 127.0.0.1:0 {UPLOAD}");
+    let mut recorder = Recorder::start(&folder, "cp crash.elf echo.elf; exec", &options);
+    assert_eq!(recorder.status(), Some(LEFT_IN_SPOOL));
+}
+
+#[test]
+fn a_pipe_is_read_to_its_end_though_there_is_no_room_for_a_spool() {
+    let folder = Folder::new();
+    let _node = silent_cluster(&folder);
+    let mut recorder =
+        Recorder::start(&folder, "ulimit -f 0; exec", &format!("--traffic - {UPLOAD}"));
+    recorder.write(&traffic(5000));
+    recorder.says("NOT RECORDED");
+}
+
+#[test]
+fn a_folder_that_loses_its_manifest_after_the_recording_has_stopped_keeps_its_chunks() {
+    let folder = Folder::new();
+    let mut recorder =
+        Recorder::serve(&folder, "ulimit -f 2; exec", "--out rec --checkpoint-every 14");
+    recorder.talk(50);
+    recorder.says("RECORDING STOPPED");
+    folder.ok("rm -f rec/manifest rec/interim");
+    recorder.signal(Signal::TERM);
+    assert_eq!(recorder.status(), Some(1));
+    assert!(folder.path("rec/chunks").exists());
+}
+
+fn serve_from_a_disk_that_can_hang(folder: &Folder, options: &str) -> Recorder {
+    folder.write("disk.c", HANGING_DISK);
+    folder.ok("cc -shared -fPIC disk.c -o disk.so");
+    Recorder::serve(folder, "LD_PRELOAD=./disk.so exec", options)
+}
+
+#[test]
+fn a_signal_closes_the_service_though_the_disk_hangs() {
+    let folder = Folder::new();
+    let mut recorder = serve_from_a_disk_that_can_hang(&folder, "--out rec");
+    recorder.talk(1);
+    folder.write("hang", "");
+    recorder.signal(Signal::TERM);
+    let end = recorder.client.as_mut().unwrap().read(&mut [0]).map_err(|error| error.kind());
+    assert_ne!(end, Err(std::io::ErrorKind::WouldBlock));
+}
+
+#[test]
+fn a_service_starts_though_the_disk_hangs() {
+    const SYMPTOM: &str = "the guest never runs";
+    contrail_testkit::open_bug("D3", SYMPTOM, || {
+        let folder = Folder::new();
+        let _node = silent_cluster(&folder);
+        folder.write("hang", "");
+        let mut recorder = serve_from_a_disk_that_can_hang(&folder, UPLOAD);
+        let client = recorder.client.as_mut().unwrap();
+        client.set_read_timeout(Some(Duration::from_secs(25))).unwrap();
+        client.write_all(b"x").and_then(|()| client.read_exact(&mut [0])).expect(SYMPTOM);
+    });
 }

@@ -365,3 +365,25 @@ fn no_checkpoint_comes_between_a_request_and_its_prompt_reply() {
         assert_eq!(cpu.next_input, cpu.next_output);
     }
 }
+
+#[test]
+fn a_hung_disk_does_not_hold_up_a_pipes_writer() {
+    let all_read = CancellationToken::new();
+    let fault = DiskFault::HungUntil(all_read.clone());
+    let disk = Disk { objects: Arc::default(), writes: 0.into(), fault_at: 60, fault };
+    let (reader, writer) = std::io::pipe().unwrap();
+    std::thread::spawn(move || {
+        let mut file = crate::TrafficWriter::new(writer).unwrap();
+        (0..200_000).for_each(|_| file.write(&ping()).unwrap());
+        file.finish().unwrap();
+        all_read.cancel();
+    });
+    let mut traffic = crate::PipedTraffic::new(reader, CancellationToken::new()).unwrap();
+    let live_slack = Slack { backlog_bytes: 0, silence: Duration::from_millis(500) };
+    let saving =
+        Some((Saving::continuous(Box::new(|_| {})), Limits { live_slack, ..Limits::DEFAULT }));
+    let (options, go_on) = (Options::checkpoint_every(14), &mut |_| ControlFlow::Continue(()));
+    let outcome =
+        record_with(disk.into_store(), &echo_elf(8), &mut traffic, &options, go_on, saving);
+    assert!(outcome.unwrap_err().is_transient());
+}
