@@ -12,8 +12,7 @@ file reuse is exact, and stays. For 6,000 requests, Redis's recording now has 37
 assertion demanded the reuse, and so did one on a loop that asks the time. In their place, a test counts exactly one input for
 each call.
 
-A wait could also time out though its bytes had come, since timers expired after the first message of a batch. The kit now takes in
-what has come first, for two more events at each timeout (`a_wait_does_not_time_out_if_its_bytes_had_come_behind_those_of_others`).
+For 150,000 requests, a recording took 10.5 MiB and 1.72e9 instructions, where the old kit took 5.8 MiB and 1.62e9 (one run each).
 
 **Tests.** `timeouts_and_readings_count_from_the_end_of_the_computing_before_them`,
 `a_reading_of_the_clock_costs_one_input_and_other_calls_cost_none`, `redis_serves_its_benchmark_and_a_sum_is_traced_to_its_terms`.
