@@ -83,6 +83,7 @@ The problems that they describe are still real.
 ## Operating
 
 - [Starting a cluster](starting-a-cluster.md)
+- [What the launcher can destroy, and on what proof](destructive-commands.md)
 - [The rejoin guard](rejoin-guard.md), and [the guard on a starved machine](starved-guard.md)
 - [A store of many hosts that start at once, or starve](crowded-store.md)
 - [Upgrades, pools, and Ceph without its manager](deploying.md)

@@ -6,6 +6,6 @@
 
 **Cause.** An empty member checks the list of members against the first peer that answers. The hung one answered with an old list.
 
-**Fix.** A guard ends a daemon that claims a quorum and fails five reads in a row, if the others have a quorum. It then rejoins.
+**Fix.** A guard ends a daemon that answers its peers and fails five requests in a row, if the others have a quorum. It then rejoins. The first attempt looked only at a daemon that claimed a quorum, but this one no longer tells its clients even that.
 
 **Test.** None of ours, since it needs a disk that hangs. It was tried with strace.

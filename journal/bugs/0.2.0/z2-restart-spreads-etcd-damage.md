@@ -13,10 +13,10 @@
 - A store is deleted only once its copy is shown to be as sound. Otherwise it is kept as `store-*.kept`.
 - A serving member examines itself every five to ten minutes, and rejoins if it finds new damage.
 
-The first version took every answer of 0.2.0 for damaged, since `checksum.rs` knew only the hash of 0.1.0. A campaign showed that, when sound members began to replace their stores.
+The first version took every answer of 0.2.0 for damaged, since `checksum.rs` knew only the hash of 0.1.0. A campaign showed that, when sound members began to replace their stores, and so did the tester of the fix (H3).
 
 We rejected calling a damaged store lost. Damage that all members already share would then have stopped the cluster, and `accept-loss` would have emptied it.
 
-**Cost.** A rejoin reads the database twice more. The guards' reports have two more fields. If a blackout and damage both fall in an upgrade, old and new guards may name different leaders, and wait until all are upgraded. A running member that falls 5,000 entries behind, within minutes of new damage on the leader, still gets that damage.
+**Cost.** A rejoin reads the database twice more. The guards' reports have two more fields. If a blackout and damage both fall in an upgrade, old and new guards may name different leaders, and wait until all are upgraded.
 
-**Test.** `a_bad_sector_spreads_neither_by_a_blackout_nor_by_a_rolling_restart`, `who_moves_and_how` and `a_store_is_replaced_once_for_each_damage`.
+**Test.** `a_bad_sector_spreads_neither_by_a_blackout_nor_by_a_rolling_restart`, `who_moves_and_how`, `an_answers_index_of_either_kind_is_told_from_a_damaged_one` and `a_store_is_replaced_once_for_each_damage`.

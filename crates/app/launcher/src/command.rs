@@ -80,7 +80,8 @@ enum Action {
     Run,
     /// Let etcd, the monitors or the storage daemons go on without the members whose disks are gone for good.
     ///
-    /// Acknowledged writes that only those members held are lost.
+    /// Acknowledged writes that only those members held are lost. For a storage daemon that serves, it
+    /// gives up the placement groups that no host holds any more.
     AcceptLoss {
         /// A member that is waiting for them.
         name: String,

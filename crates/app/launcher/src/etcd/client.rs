@@ -58,6 +58,9 @@ pub(super) struct MemberStatus {
     pub is_learner: bool,
     pub has_leader: bool,
     pub leads: bool,
+    pub term: u64,
+    /// That of the last entry which it knows to be committed.
+    pub index: u64,
 }
 
 impl Client {
@@ -163,6 +166,8 @@ impl Connection<'_> {
         let id = status.header().context("no member ID")?.member_id();
         Ok(MemberStatus {
             id,
+            term: status.raft_term(),
+            index: status.raft_index(),
             leads: status.leader() == id,
             is_learner: status.is_learner(),
             has_leader: status.leader() != 0,

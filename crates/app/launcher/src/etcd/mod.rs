@@ -8,6 +8,7 @@ mod leadership;
 mod log;
 pub(crate) mod metrics;
 mod rejoining;
+mod sound_leader;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -69,6 +70,7 @@ pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
     let _metrics = metrics::serve(&supervisor.process)
         .inspect_err(|error| supervisor.note(&format!("cannot serve metrics: {error:#}")));
     let _watching = leadership::begin_watching(&supervisor.process)?;
+    let _examining = sound_leader::begin_watching(&supervisor.process)?;
     guard::supervise(supervisor, &Member::new(supervisor)?, guarding)
 }
 
@@ -294,7 +296,13 @@ impl Voter for Member<'_> {
 
     fn rejoin(&self, store: &Store, reports: &Reports, gather: Gather<'_>) -> Result<Command> {
         let sponsor = self.sponsor(reports).context("the others have lost their quorum")?;
-        self.have_soundest_lead(store, reports)?;
+        let may_run = |host: &&Host| {
+            !matches!(reports[&host.process_name(Role::Etcd)], None | Some(Phase::Waiting { .. }))
+        };
+        let others = self.hosts().filter(may_run).map(|host| self.connect(host));
+        if sound_leader::appoint(others, &store.folder)? {
+            self.supervisor.note(sound_leader::LEAD_HAS_MOVED);
+        }
         let members = self.become_learner(&sponsor, gather)?;
         self.start_empty(store, &members, "existing")
     }

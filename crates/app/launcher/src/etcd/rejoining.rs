@@ -4,40 +4,14 @@
 //! up could go on by themselves. So only one member at a time gives up its vote: the one that holds
 //! etcd's single place for a learner. It first gives back the votes of rejoins that were cut short.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 
 use super::client::{Connection, Listed};
-use super::{Member, damage, peer_ports, peer_url};
+use super::{Member, peer_ports, peer_url};
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Role};
-use crate::guard::{Damage, Gather, Phase, Reports, Store};
+use crate::guard::{Gather, Phase};
 
 impl Member<'_> {
-    /// A learner gets the database of etcd's leader, with any damage that it has.
-    pub(super) fn have_soundest_lead(&self, store: &Store, reports: &Reports) -> Result<()> {
-        let answering = self.hosts().filter(|host| {
-            let name = host.process_name(Role::Etcd);
-            name != self.process.name && reports[&name].is_some()
-        });
-        let members = answering.map(|host| self.connect(host));
-        let (leaders, followers): (Vec<_>, Vec<_>) = members
-            .filter_map(|member| Some((member.status().ok().filter(|it| !it.is_learner)?, member)))
-            .partition(|(status, _)| status.leads);
-        let [(_, leader)] = &leaders[..] else { bail!("the others are electing a leader") };
-        let of_leader = damage::in_service(leader, &store.folder)?;
-        if of_leader == Damage::NONE {
-            return Ok(());
-        }
-        let examined = followers
-            .iter()
-            .map(|(status, member)| Ok((damage::in_service(member, &store.folder)?, status.id)));
-        let soundest = examined.collect::<Result<Vec<_>>>()?.into_iter().min();
-        if let Some((_, id)) = soundest.filter(|&(damage, _)| damage < of_leader) {
-            self.supervisor.note("etcd's leader has a damaged database: another takes the lead");
-            leader.move_lead_to(id)?;
-        }
-        Ok(())
-    }
-
     /// Returns the members as they then are.
     pub(super) fn become_learner(
         &self,

@@ -70,7 +70,7 @@ const DISK_SETTLING: Duration = Duration::from_secs(2);
 const ELECTORATE_SETTLING_DIVISOR: u32 = 240;
 /// How often a serving member looks whether it still has a quorum.
 const QUORUM_CHECK_PERIOD: Duration = Duration::from_secs(1);
-/// A daemon that claims a quorum, and fails so many requests in a row, hangs.
+/// A daemon that answers its peers, and fails so many requests in a row, hangs.
 const STUCK_CHECKS_MAX: u32 = 5;
 /// How often it asks whether it has been given up, if its daemon does not say that it lacks a quorum.
 const GENERATION_CHECK_PERIOD: Duration = Duration::from_secs(20);
@@ -347,16 +347,22 @@ impl<'a, V: Voter> Guard<'a, V> {
         let (Holding::Log(log), Some(store)) = (&earlier.holding, &earlier.furthest) else {
             return Ok(());
         };
+        let mut found = None;
         for _ in 0..EXAMINATIONS_MAX {
-            if self.voter.examine(copy).unwrap_or(Damage::TOTAL) <= log.damage {
+            found = self.voter.examine(copy).ok();
+            if found.unwrap_or(Damage::TOTAL) <= log.damage {
                 return Ok(());
             }
             self.watch(daemon)?;
         }
         let aside = self.disk.set_aside(store)?;
-        let aside = aside.display();
-        self.supervisor
-            .note(&format!("its copy may be damaged: the earlier store is kept in {aside}"));
+        let kept = format!("its earlier store is kept in {}", aside.display());
+        match found {
+            Some(_) => self
+                .supervisor
+                .set_alarm(Some(format!("it has copied damage from the others: {kept}"))),
+            None => self.supervisor.note(&format!("its copy cannot be examined: {kept}")),
+        }
         Ok(())
     }
 
@@ -522,7 +528,11 @@ impl<'a, V: Voter> Guard<'a, V> {
                 continue;
             }
             let has_quorum = self.voter.has_quorum().ok();
-            let is_stuck = has_quorum == Some(true) && !self.voter.serves();
+            let is_stuck = match has_quorum {
+                Some(claims_one) => claims_one && !self.voter.serves(),
+                // A frozen daemon does not answer its peers either, and does no harm.
+                None => self.voter.electorate(store).is_ok(),
+            };
             stuck_checks = if is_stuck { stuck_checks + 1 } else { 0 };
             // It would go on telling members that rejoin who the voters once were.
             if stuck_checks >= STUCK_CHECKS_MAX

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use contrail_launcher::Role;
 use contrail_launcher::testing::TestCluster;
@@ -29,16 +30,20 @@ fn cluster_with_a_snapshot() -> TestCluster {
         let mut files = fs::read_dir(folder).unwrap().flatten();
         files.any(|file| file.path().extension().is_some_and(|it| it == "snap"))
     };
+    write_until(&cluster, || folders.iter().all(has_snapshot));
+    cluster
+}
+
+fn write_until(cluster: &TestCluster, is_done: impl Fn() -> bool + Sync) {
     std::thread::scope(|scope| {
         for _ in 0..WRITERS {
             scope.spawn(|| {
-                while !folders.iter().all(has_snapshot) {
+                while !is_done() {
                     eventually("writing", || cluster.etcd_put("filler", ""));
                 }
             });
         }
     });
-    cluster
 }
 
 /// Where the value begins in a member's database. Stale pages may hold it too.
@@ -83,4 +88,26 @@ fn a_bad_sector_spreads_neither_by_a_blackout_nor_by_a_rolling_restart() {
         cluster.start(name).unwrap();
     }
     check_all_are_sound(&cluster);
+}
+
+/// After 5,000 writes, etcd would send the leader's database to the member that has missed them.
+#[test]
+fn a_damaged_leader_gives_way_before_a_member_is_so_far_behind_that_it_would_be_copied() {
+    let cluster = TestCluster::etcd(0).unwrap();
+    let write = |count| {
+        let written = AtomicUsize::new(0);
+        write_until(&cluster, || written.fetch_add(1, Ordering::Relaxed) >= count);
+    };
+    eventually("writing", || cluster.etcd_put(KEY, &value()));
+    // Then no later write shares the value's page, and so moves it.
+    write(500);
+    eventually("the value", || places(&cluster, "etcd-0", VALUE_START).pop().ok_or(()));
+    spoil(&cluster, "etcd-0", 100..612);
+    cluster.pause("etcd-2").unwrap();
+    write(3000);
+    eventually("giving way", || {
+        let _ = cluster.etcd_lead("etcd-0");
+        let log = fs::read_to_string(cluster.status("etcd-0").unwrap().log).unwrap();
+        log.contains("has a damaged database: another takes the lead").then_some(()).ok_or(())
+    });
 }
