@@ -8,7 +8,10 @@ use std::{
 };
 
 use mio::{event::Event, net::TcpStream};
-use rustix::net::sockopt;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    net::sockopt,
+};
 
 use crate::control::{Ends, SocketOption};
 
@@ -40,6 +43,8 @@ pub(crate) struct Connection {
     pub(crate) guest_knows_of_failure: bool,
     /// Bytes that were written, and that the guest has not been told of.
     pub(crate) unacknowledged: usize,
+    /// The guest will be told of them once the socket has room.
+    pub(crate) owes_notice: bool,
     unsent: VecDeque<u8>,
     /// When `unsent` last shrank, or stopped being empty.
     progressed_at: Instant,
@@ -95,6 +100,7 @@ impl Connection {
             failure: None,
             guest_knows_of_failure: false,
             unacknowledged: 0,
+            owes_notice: false,
             unsent: VecDeque::new(),
             progressed_at: Instant::now(),
             stalled: Duration::ZERO,
@@ -190,6 +196,11 @@ impl Connection {
 
     pub(crate) fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
+    }
+
+    /// Whether a third of the socket's buffer is free. If not, an event will say when it is.
+    pub(crate) fn socket_has_room(&self) -> bool {
+        poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0)
     }
 
     pub(crate) fn is_full(&self) -> bool {

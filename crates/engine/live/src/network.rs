@@ -105,7 +105,8 @@ impl Network {
     }
 
     pub(crate) fn can_bring_more(&self) -> bool {
-        let is_alive = |one: &Connection| !one.input_has_ended || one.has_unsent();
+        let is_alive =
+            |one: &Connection| !one.input_has_ended || one.has_unsent() || one.owes_notice;
         self.is_listening() || !self.queue.is_empty() || self.connections.values().any(is_alive)
     }
 
@@ -395,8 +396,12 @@ fn claim_descriptors() -> usize {
     all - RECORDER_DESCRIPTORS.min(all / 2)
 }
 
+/// Bytes that only the recorder holds are lost with it. So the guest's window opens only while the
+/// socket is likely to take all of it.
 fn acknowledge(channel: Channel, connection: &mut Connection, inbox: &mut Inbox) {
-    if inbox.version >= Version::Two && connection.unacknowledged >= SEND_WINDOW / 2 {
+    let is_due = inbox.version >= Version::Two && connection.unacknowledged >= SEND_WINDOW / 2;
+    connection.owes_notice = is_due && !connection.socket_has_room();
+    if is_due && !connection.owes_notice {
         inbox.notify(Notice::Sent(channel, std::mem::take(&mut connection.unacknowledged)));
     }
 }

@@ -140,12 +140,18 @@ static unsigned poll_stream(struct file *file) {
     return (file->flags & O_ACCMODE) == O_RDONLY ? events & ~WRITABLE : events;
 }
 
-/* Linux resets a connection in all of these cases but the last, in which the recorder's stop has
- * cut a reply short. */
+/* Whether the recorder's stop has cut a reply short. A reset also drops what the host has not yet
+ * delivered, which for a slow backend may be much that the program counts as passed on. */
+static bool is_cut_short(const struct stream *stream) {
+    return traffic_is_stopping && stream->is_held_back &&
+           (stream->origin == ACCEPTED || stream->output_has_ended);
+}
+
+/* Linux resets a connection in all of these cases but the last. */
 static bool ends_in_a_reset(const struct stream *stream) {
     return stream->family &&
            (socket_resets_on_close(stream) || buffer_length(&stream->unread) > 0 ||
-            stream->origin == UNACCEPTED || (traffic_is_stopping && stream->is_held_back));
+            stream->origin == UNACCEPTED || is_cut_short(stream));
 }
 
 static void close_channel(struct stream *stream) {

@@ -49,6 +49,30 @@ fn a_backend_that_pauses_gets_every_byte_while_a_client_waits() {
 }
 
 #[test]
+fn a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill() {
+    let source = r#"static void run(void) {
+        int backend = dial_backend();
+        long total = 0, count;
+        do {
+            while ((count = send(backend, block, 10000, MSG_DONTWAIT)) > 0) total += count;
+        } while (poll(&(struct pollfd){backend, POLLOUT}, 1, 500));
+        say("%ld bytes, and a clean end", total);
+        pause();
+    }"#;
+    for signal in [Signal::TERM, Signal::KILL] {
+        let program = Program::build(source);
+        for mut service in [program.native(), program.recorded()] {
+            let backend = service.dialled();
+            service.hear(1);
+            service.signal(signal);
+            service.stop();
+            service.read_to_end(&backend);
+            assert_eq!(service.seen[0], service.seen[1]);
+        }
+    }
+}
+
+#[test]
 fn a_client_that_pauses_beside_idle_connections_gets_every_byte() {
     let source = r#"static void run(void) {
         int pooled = dial_backend(), idle = next_client();
