@@ -1,7 +1,10 @@
 // HTTP takes a recording's name for its ID, and a time as people write it.
 
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
 import { expect } from "@playwright/test";
-import { firstReply, recordEcho, region, signIn, test } from "./harness";
+import { firstReply, message, PROGRAM, recordEcho, region, search, signIn, test } from "./harness";
 
 test("names and ISO times work over HTTP, for those who may read", async ({
   page,
@@ -42,4 +45,59 @@ test("names and ISO times work over HTTP, for those who may read", async ({
   await cluster.contrail("recordings", "share", name, "user:somebody-else");
   expect(await send(`${named}/events`)).toMatchObject({ code: "unknown_recording" });
   expect(await send("queries", question)).toMatchObject({ code: "unknown_recording" });
+});
+
+test("a row opens its own run, though another has the same ID", async ({
+  page,
+  cluster,
+  folder,
+}) => {
+  const [names, recording] = [["monday", "tuesday"], await recordEcho(folder, 31)];
+  for (const name of names) await cluster.contrail("upload", recording, "--name", name);
+  await page.goto(`${cluster.urls[0]}/#/recordings`);
+  await signIn(page, cluster.token);
+  for (const name of names) {
+    await page.getByRole("link", { name, exact: true }).click();
+    await expect(page.getByRole("heading", { level: 1 })).toHaveText(name);
+    await page.goBack();
+  }
+  for (const name of names) await cluster.contrail("recordings", "delete", name);
+});
+
+test("a growing run that is open stays itself when a later one takes its name", async ({
+  page,
+  cluster,
+  echo,
+  folder,
+}) => {
+  const listed = () => cluster.contrail("recordings");
+  const start = (text: string) => {
+    const options = ["--traffic", "-", "--upload", "restarted", "--spool", join(folder, "spool")];
+    const recorder = spawn(PROGRAM, [
+      "record",
+      `${echo}.elf`,
+      ...options,
+      "--cluster",
+      cluster.settings,
+    ]);
+    recorder.stdin.write(Buffer.concat([Buffer.from("TRAFFIC1"), message(0, 1, text)]));
+    return recorder;
+  };
+  const recorders = [start("order of the first")];
+  try {
+    await expect.poll(listed).toContain("restarted");
+    await page.goto(`${cluster.urls[0]}/#/recordings/restarted`);
+    await signIn(page, cluster.token);
+    await expect(region(page, "Events")).toContainText("order of the first");
+    recorders.push(start("order of the second"));
+    await expect.poll(listed).toContain("restarted~");
+    await search(page, { text: "order" });
+    await expect(page).toHaveURL(/text=order/);
+    await expect(page.getByRole("heading", { level: 1 })).toContainText("restarted~");
+    await expect(region(page, "Events")).toContainText("order of the first");
+  } finally {
+    const exits = recorders.map((recorder) => once(recorder, "exit"));
+    for (const recorder of recorders) recorder.stdin.end();
+    await Promise.all(exits);
+  }
 });

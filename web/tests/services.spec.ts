@@ -1,5 +1,6 @@
 // Questions about several recordings: a flow across them, and a search of them all.
 
+import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
 import { test as base, button, message, record, region, search, signIn } from "./harness";
@@ -55,4 +56,18 @@ test("a text is found in many recordings, and followed from one into another", a
   await button(page, "peer").click();
   await expect(region(page, "Groups")).toContainText("10.0.0.2:7000");
   await expect(region(page, "Groups")).toContainText("of relay-back");
+});
+
+test("a bounded flow shows its bounds, and leads to the whole", async ({ page, cluster, url }) => {
+  const flow = ["sinks", "relay-back", "--input", "2", "--across"];
+  await cluster.contrail(...flow, "--to", "06:00", "--among", "relay-b*");
+  await page.goto(`${url}/#/queries`);
+  const token = /^token = "(.*)"/m.exec(await readFile(cluster.settings, "utf8"))?.[1];
+  await signIn(page, token ?? "");
+  const bounds = "Only ends until 06:00, and only recordings named relay-b*.";
+  await page.getByRole("link", { name: bounds }).click();
+  await expect(page.getByRole("note")).toContainText(`This is not the whole flow. ${bounds}`);
+  await button(page, "Follow all of it").click();
+  await expect(region(page, "Legs")).toContainText("to 192.0.2.1. The flow leaves there");
+  await expect(page.getByText("This is not the whole flow")).toHaveCount(0);
 });

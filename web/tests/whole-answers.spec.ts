@@ -2,7 +2,17 @@
 
 import { join } from "node:path";
 import { expect } from "@playwright/test";
-import { test as base, button, drag, message, record, region, search, serve } from "./harness";
+import {
+  test as base,
+  button,
+  drag,
+  expectSpelled,
+  message,
+  record,
+  region,
+  search,
+  serve,
+} from "./harness";
 
 const MESSAGES_PER_MINUTE = 600;
 
@@ -145,4 +155,25 @@ test("a search takes any case or an expression, and Sift groups by a field", asy
   await expect(region(page, "Groups")).toContainText("590(no match)");
   await button(region(page, "Groups"), "5").click();
   await expect(region(page, "outputs")).toContainText("10 of 600 outputs");
+});
+
+test("a wide question is not asked as if it heeded a peer", async ({ page }) => {
+  await page.locator("[name=peer]").fill("10.9.9.9");
+  await expect(button(page, "What did the inputs touch?")).toBeDisabled();
+  await expect(page.getByText("These questions cannot choose a peer")).toBeVisible();
+});
+
+test("a long input shows its far causes, and counts those that it has no room for", async ({
+  page,
+  folder,
+}) => {
+  const text = [..."0123456789"].map((digit) => digit.padEnd(2000, ".")).join("");
+  const recording = await record(join(folder, "sum"), "tests/sum.c", [message(0, 1, text)]);
+  await serve(recording, async (link) => {
+    await page.goto(link);
+    await page.getByLabel("Global variable").fill("total");
+    await page.keyboard.press("Enter");
+    await expectSpelled(region(page, "input 0"), "marked", "01234567");
+    await expect(region(page, "input 0")).toContainText("And 2 more marked bytes");
+  });
 });

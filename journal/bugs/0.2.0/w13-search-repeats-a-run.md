@@ -8,4 +8,4 @@
 
 **Fix.** `GET /v1/events` goes through the runs in the order in which their recorders or uploads began.
 
-**Test.** None of its own.
+**Test.** The search in `a_stored_flow_outlives_the_lengths_that_it_names`.

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from itertools import takewhile
+from operator import attrgetter
 from typing import Any, Unpack
 
 from contrail.answer import Answer
@@ -141,7 +142,7 @@ class Recording:
     def _about(self, event: Event, text: str | bytes | None) -> Query:
         if not isinstance(event, Event):
             raise TypeError(f"{event!r} is no Event; `search` and `event` give those")
-        if event.recording not in (None, self.id):
+        if event.recording not in (None, self.id) and not self._has(event):
             raise ValueError(f"the event is one of {event.recording_name}, and not of {self.name}")
         terms: list[Term] = [{"events": (event.number, event.number)}]
         if text:
@@ -149,6 +150,14 @@ class Recording:
             if not terms:
                 raise ValueError(f"{event.side} {event.number} does not contain {text!r}")
         return {"sources": terms} if event.side == "input" else {"sinks": terms}
+
+    def _has(self, event: Event) -> bool:
+        """Whether an event of another ID is this run's too, as one of an earlier length is."""
+        if event.recording_name != self.name:
+            return False
+        own = self.event(event.side, event.number)
+        place = attrgetter("instruction", "time", "channel", "position", "length")
+        return place(own) == place(event) and own.data.startswith(event.data, event.offset)
 
     def _events(self, params: dict[str, Any]) -> Iterator[Event]:
         return events_of_pages(pages_of(self._transport, f"{self._path}/events", params))

@@ -167,10 +167,13 @@ function spotIn(page: Page, event?: string, bytes?: string): Spot | undefined {
 function tell(page: Page, spot: Spot, lit: Map<number, Offsets[]>, grain: string): string {
   const subject = `${spot.side} ${excerptsOf(page, spot.side)[spot.excerpt]?.number}, ${describe(spot.offsets)}`;
   const bytes = [...lit.values()].flat().reduce((sum, [first, last]) => sum + last - first + 1, 0);
-  const events = counted(lit.size, opposite(spot.side));
+  // A long event has several cards.
+  const cards = excerptsOf(page, opposite(spot.side));
+  const numbers = new Set([...lit.keys()].map((place) => cards[place]?.number));
+  const events = counted(numbers.size, opposite(spot.side));
   const here = grain === "byte" ? `${counted(bytes, "byte")} of ${events}` : events;
   const most = Math.max(0, ...tiesAt(page, spot).map((tie) => Number(tie.size)));
-  const isMore = spot.side === "output" && most > (grain === "byte" ? bytes : lit.size);
+  const isMore = spot.side === "output" && most > (grain === "byte" ? bytes : numbers.size);
   const inAll = `at least ${counted(most, grain)}`;
   if (!lit.size && isMore)
     return `${subject}: tied to ${inAll} on other pages. Click to turn to them.`;

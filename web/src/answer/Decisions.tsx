@@ -3,7 +3,7 @@
 import { keepPreviousData, useQuery } from "@tanstack/react-query";
 import { adjust, amended, useAddress } from "../address";
 import { api, body, type Excerpt, type QueryStatus, type Schemas } from "../api/client";
-import { questionOf } from "../api/question";
+import { isEverything, questionOf } from "../api/question";
 import { Shown } from "../bytes/Shown";
 import { useAsk } from "../parts/Asking";
 import { whyIf } from "../parts/Next";
@@ -27,6 +27,8 @@ export function Decisions({ status }: { status: QueryStatus }) {
   const { request, reply, decisions, inputs, lines, line_count, cut_short } = asked.data;
   const { candidates, across_channels, first_instruction, last_instruction } = asked.data;
   const { recording } = status;
+  // A question about some inputs does not show which others a decision read.
+  const followsAll = isEverything(questionOf(status).sources);
   const ranked = lines.reduce((sum, line) => sum + line.suspects.length, 0);
   const isPartial = ranked < Number(inputs) || lines.length < line_count;
   const more = isPartial && LIMITS[step + 1];
@@ -55,9 +57,11 @@ export function Decisions({ status }: { status: QueryStatus }) {
             {request && `These are the decisions since input ${request.number}. `}
             From instruction {digits(first_instruction)} to {digits(last_instruction)}, and no
             further, {counted(decisions, "decision")} on {counted(line_count, "line")} read{" "}
-            {request
-              ? `input ${request.number} or ${counted(inputs, "other input")}`
-              : counted(inputs, "input")}
+            {!followsAll && "what was asked about. Other inputs were not followed"}
+            {followsAll &&
+              (request
+                ? `input ${request.number} or ${counted(inputs, "other input")}`
+                : counted(inputs, "input"))}
             .{" "}
             {inputs === "0"
               ? "No decision reads what has been deleted, nor a constant that an earlier decision stored."
@@ -96,7 +100,8 @@ export function Decisions({ status }: { status: QueryStatus }) {
               {line.suspects.map((suspect) => (
                 <Shown key={suspect.rank} recording={recording} event={suspect.input}>
                   <span className="dim">
-                    #{suspect.rank}, read {company(suspect, request)}
+                    #{suspect.rank}
+                    {followsAll && `, read ${company(suspect, request)}`}
                   </span>
                 </Shown>
               ))}

@@ -20,6 +20,17 @@ export function directionOf({ sources, sinks, state, grain }: Question) {
 export const askedIn = (status: QueryStatus): Question =>
   status.across ? { ...questionOf(status), [status.across.direction]: [{}] } : questionOf(status);
 
+/** What a flow was told to leave out, as a sentence. It is empty if that is nothing. */
+export function boundsOf({ across }: QueryStatus): string {
+  const bounds = [
+    across?.from && `ends from ${across.from} on`,
+    across?.to && `ends until ${across.to}`,
+    across?.names && `recordings named ${across.names}`,
+    across?.labels && `recordings labelled ${across.labels}`,
+  ].filter(Boolean);
+  return bounds.length ? `Only ${bounds.join(", and only ")}.` : "";
+}
+
 export function Flow({ status }: { status: QueryStatus }) {
   const params = { path: { id: status.id } };
   const request = useQuery({

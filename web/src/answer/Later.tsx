@@ -10,12 +10,13 @@ import { counted, digits } from "../words";
 
 export function Later({ status }: { status: QueryStatus }) {
   const [ask, question, id] = [useAsk(), questionOf(status), status.recording];
-  const total = BigInt(useRecording(id).data?.facts.instructions ?? 0);
+  const { data, isError } = useRecording(id);
+  const total = BigInt(data?.facts.instructions ?? 0);
   const { branches, sources, policy } = question;
   const input = onlyEvent(sources);
   if (!branches || !input) return null;
   const next = BigInt(branches[1]) + 1n;
-  if (next >= total) return null;
+  if (next >= total && !isError) return null;
   const chosen = { event: `input-${input}`, bytes: sources[0]?.bytes?.join("-"), policy };
   const actions = (
     <>
@@ -27,8 +28,8 @@ export function Later({ status }: { status: QueryStatus }) {
   );
   return (
     <Notice title="Later decisions were not looked at" actions={actions}>
-      This answer stops at instruction {digits(branches[1])}, and the run has{" "}
-      {counted(total, "instruction")}.
+      This answer stops at instruction {digits(branches[1])}
+      {data && `, and the run has ${counted(total, "instruction")}`}.
     </Notice>
   );
 }

@@ -11,14 +11,14 @@ import { Expired } from "../parts/Expired";
 import { Awaiting, Notice, Problem } from "../parts/Notice";
 import { RunClock, useClock } from "../parts/time";
 import { sideIn } from "../recording/filter";
-import { clockOf, counted, duration, size } from "../words";
+import { clockOf, counted, duration, size, wallClock } from "../words";
 import { Answer } from "./Answer";
 import { Decisions } from "./Decisions";
 import { Details } from "./Details";
 import { Download } from "./Download";
 import { Editor } from "./Editor";
 import { Empty } from "./Empty";
-import { askedIn, directionOf, Flow } from "./Flow";
+import { askedIn, boundsOf, directionOf, Flow } from "./Flow";
 import { Later } from "./Later";
 import { Picture } from "./Picture";
 import { Running } from "./Running";
@@ -89,6 +89,7 @@ function Heading({ status }: { status: QueryStatus }) {
   const { progress, answer, attempts } = status;
   const facts = [
     `asked by ${status.user}`,
+    across && `as of ${wallClock(status.submitted_unix_milliseconds)}`,
     answer && across && duration(secondsTaken(status)),
     answer &&
       !across &&
@@ -152,7 +153,19 @@ function Heading({ status }: { status: QueryStatus }) {
       <p className="dim">
         {question.branches ? "What each decision read is traced under" : "Under"}{" "}
         <strong>{question.policy}</strong>. {status.not_followed}
+        {question.grain === "event" &&
+          " At the grain of events, all of an event is marked and counted if any of it takes part."}
       </p>
+      {boundsOf(status) && (
+        <p role="note" className="row">
+          <span>
+            <strong>This is not the whole flow.</strong> {boundsOf(status)}
+          </span>
+          <button type="button" onClick={() => widen("across services")}>
+            Follow all of it
+          </button>
+        </p>
+      )}
       <Expired keptFrom={status.kept_from} />
       {variable && <Value id={status.recording} name={variable} time={whole(at)} />}
       {views && answer && answer.rows !== "0" && (
@@ -199,13 +212,15 @@ function Outgrown({ status }: { status: QueryStatus }) {
     useNewestLength(status.recording).data,
   ];
   if (!asked || !newest || !mayGrow(asked)) return null;
-  if (!status.across && !reachesTheEnd(question, BigInt(asked.facts.instructions))) return null;
+  // A flow onward goes through what was saved when it was asked, and its legs say what that lacks.
+  if (status.across?.direction === "sinks") return null;
+  if (!reachesTheEnd(question, BigInt(asked.facts.instructions))) return null;
   const { moment } = clockOf(newest);
   return (
     <p role="note" className="row">
       <span>
         <strong>This answer covers the run only up to {moment(asked.last_time ?? "0")}.</strong>{" "}
-        {newest.id === asked.id
+        {moment(newest.last_time ?? "0") === moment(asked.last_time ?? "0")
           ? "The run had not ended then."
           : `It is now saved up to ${moment(newest.last_time ?? "0")}.`}
       </span>

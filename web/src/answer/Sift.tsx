@@ -60,6 +60,7 @@ export function Sift({ status, side }: { status: QueryStatus; side: Side }) {
               <h2 className="grows">
                 {found.matching !== found.events && `${digits(found.matching)} of `}
                 {counted(found.events, side)}
+                {within && `, in the group ${within}`}
                 {found.cut_short && ", in the part of the answer that could be read"}
               </h2>
               {within && <a href={amended({ within: "", after: "" })}>All groups</a>}

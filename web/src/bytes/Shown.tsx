@@ -1,9 +1,9 @@
 // Events that are there to be read, and not to be selected in.
 
-import type { ReactNode } from "react";
+import { type ReactNode, useMemo } from "react";
 import { link, useAddress } from "../address";
 import type { Excerpt } from "../api/client";
-import { MILLISECOND } from "../words";
+import { counted, MILLISECOND } from "../words";
 import { Bytes } from "./Bytes";
 import { EventTitle } from "./EventTitle";
 import { bytesOf, glyphOf, keyOf } from "./selection";
@@ -28,9 +28,25 @@ export const Shown = ({ recording, event, children }: Props) => (
       </a>
       {children}
     </div>
-    <Bytes excerpt={event} isHex={!!useAddress().settings.hex} onSelect={() => {}} />
+    <Passages event={event} />
+    {!!event.marked_left_out && (
+      <p role="note">
+        And {counted(event.marked_left_out, "more marked byte")}, further on in this {event.side}.
+      </p>
+    )}
   </article>
 );
+
+function Passages({ event }: { event: Excerpt }) {
+  const isHex = !!useAddress().settings.hex;
+  const excerpts = useMemo(
+    () => [event, ...(event.further ?? []).map((passage) => ({ ...event, ...passage }))],
+    [event],
+  );
+  return excerpts.map((excerpt) => (
+    <Bytes key={excerpt.offset} excerpt={excerpt} isHex={isHex} onSelect={() => {}} />
+  ));
+}
 
 /** One line, to stand beside a reply or a crash. The input need not be the one that caused it. */
 export const LastInput = ({ recording, input }: { recording: string; input: Excerpt }) => (

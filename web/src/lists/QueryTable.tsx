@@ -1,5 +1,6 @@
 import { useQuery } from "@tanstack/react-query";
 import { amended, go, link, useAddress } from "../address";
+import { askedIn, boundsOf } from "../answer/Flow";
 import { api, body, type QueryStatus } from "../api/client";
 import { questionOf, sentence } from "../api/question";
 import { Choice } from "../parts/Choice";
@@ -92,8 +93,8 @@ function Rows({ queries }: { queries: QueryStatus[] }) {
           <tr key={status.id}>
             <td className="wraps">
               <a href={link(`/queries/${status.id}`)}>
-                {sentence(questionOf(status), clockOf(recordings.get(status.recording)))}
-                {status.across && " Across services."}
+                {sentence(askedIn(status), clockOf(recordings.get(status.recording)))}
+                {status.across && ` Across services. ${boundsOf(status)}`}
               </a>
             </td>
             <td>{questionOf(status).policy}</td>

@@ -88,7 +88,7 @@ export function RecordingsView() {
                 }) => (
                   <tr key={name}>
                     <td>
-                      <a href={link(`/recordings/${id}`)}>{name || "unnamed"}</a>
+                      <a href={link(`/recordings/${id}`, { claim })}>{name || "unnamed"}</a>
                       {facts.end === "cut_short" && <span className="dim"> · unfinished</span>}
                       {followers
                         .filter((follower) => follower.claim === claim)

@@ -36,6 +36,10 @@ const ADVICE: Partial<Record<Failure["code"], [title: string, next: string]>> = 
   answer_lost: ["The answer is lost", "Ask again, on a fresh copy of the recording if need be."],
   unknown_query: ["There is no such query", "Old queries are forgotten. Ask it again."],
   unknown_recording: ["There is no such recording", "It may have been deleted."],
+  length_expired: [
+    "This part of the run has expired",
+    "Its events are gone. `contrail results` still reads an answer's rows.",
+  ],
   unknown_event: ["There is no such event", "Choose one from the list."],
   forbidden: ["That is not allowed", "Ask its owner, or an administrator."],
   invalid_query: ["The query is not valid", "Correct it, and ask again."],
@@ -67,8 +71,10 @@ export function Awaiting({ request, doing }: { request: Request; doing: string }
     );
     return <Problem thrown={request.error} actions={retry} />;
   }
-  if (!request.isPending) return null;
   const reason = request.failureReason && failureOf(request.failureReason).message;
+  if (!request.isPending) {
+    return reason ? <Working>This may be out of date: {reason}. Trying again</Working> : null;
+  }
   return <Working>{reason ? `${capitalized(reason)}. Trying again` : doing}</Working>;
 }
 

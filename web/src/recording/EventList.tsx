@@ -71,13 +71,18 @@ export function EventList({ search, instructions }: { search: Search; instructio
 }
 
 function NothingFound() {
-  const { from, to, channel, side } = useAddress().settings;
+  const { from, to, channel, side, peer, text, match } = useAddress().settings;
   const everywhere = (
-    <a href={amended({ from: "", to: "", channel: "", side: "" })}>Search the whole run</a>
+    <a href={amended({ from: "", to: "", channel: "", side: "", peer: "" })}>
+      Search the whole run
+    </a>
   );
   return (
-    <Notice title="No event fits" actions={(from || to || channel || side) && everywhere}>
-      A text must match exactly, capitals too: try a shorter part of it. <Unlisted />
+    <Notice title="No event fits" actions={(from || to || channel || side || peer) && everywhere}>
+      {text &&
+        match !== "any case" &&
+        "A text must match exactly, capitals too: try a shorter part of it. "}
+      <Unlisted />
     </Notice>
   );
 }

@@ -39,7 +39,8 @@ export function Inspector({ id, hasCrashed }: { id: string; hasCrashed: boolean 
 }
 
 function InView({ id, policy, hasCrashed }: { id: string; policy: Policy; hasCrashed: boolean }) {
-  const [ask, { apply }] = [useAsk(), useFields()];
+  const [ask, { apply, draft }] = [useAsk(), useFields()];
+  const hasPeer = draft.peer.trim() !== "";
   const askAbout = async (side: Side) => {
     const applied = await apply();
     if (applied) ask(applied.id, aboutEvents(side, termIn(applied.settings), policy));
@@ -60,12 +61,13 @@ function InView({ id, policy, hasCrashed }: { id: string; policy: Policy; hasCra
       )}
       <p className="dim">
         Or ask about all the events of this time and channel, whatever their text.
+        {hasPeer && " These questions cannot choose a peer: clear Peer, and sift the answer by it."}
       </p>
       <div className="row">
-        <button type="button" onClick={() => askAbout("output")}>
+        <button type="button" disabled={hasPeer} onClick={() => askAbout("output")}>
           Where did the outputs come from?
         </button>
-        <button type="button" onClick={() => askAbout("input")}>
+        <button type="button" disabled={hasPeer} onClick={() => askAbout("input")}>
           What did the inputs touch?
         </button>
       </div>

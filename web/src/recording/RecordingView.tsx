@@ -53,7 +53,7 @@ function useSearch(id: string) {
 export type Search = ReturnType<typeof useSearch>;
 
 export function RecordingView({ id }: { id: string }) {
-  const request = useNewestLength(id);
+  const request = useNewestLength(id, useAddress().settings.claim);
   const recording = request.data;
   const clock = useMemo(() => clockOf(recording), [recording]);
   if (!recording) {

@@ -14,9 +14,11 @@ use crate::failover::describe;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const PING_INTERVAL: Duration = Duration::from_millis(400);
-const PING_TIMEOUT: Duration = Duration::from_millis(1200);
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A ping waits behind the uploads on its connection, so it needs longer there.
 const BULK_PING_TIMEOUT: Duration = Duration::from_secs(8);
+/// On a thin link it may wait behind a whole window of an answer.
+const THIN_PING_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub(crate) struct Connections {
@@ -34,6 +36,7 @@ struct Pools {
     urls: Vec<String>,
     prompt: reqwest::Client,
     bulk: reqwest::Client,
+    thin: reqwest::Client,
 }
 
 impl Connections {
@@ -47,6 +50,10 @@ impl Connections {
 
     pub(crate) fn bulk(&self) -> reqwest::Client {
         self.current().bulk.clone()
+    }
+
+    pub(crate) fn thin(&self) -> reqwest::Client {
+        self.current().thin.clone()
     }
 
     pub(crate) fn node_count(&self) -> usize {
@@ -90,7 +97,8 @@ impl Pools {
             settings.nodes.iter().map(|url| url.trim_end_matches('/').into()).collect();
         urls.shuffle(&mut rand::rng());
         let (prompt, bulk) = (pool(&settings, PING_TIMEOUT)?, pool(&settings, BULK_PING_TIMEOUT)?);
-        Ok(Pools { settings, generation, urls, prompt, bulk })
+        let thin = pool(&settings, THIN_PING_TIMEOUT)?;
+        Ok(Pools { settings, generation, urls, prompt, bulk, thin })
     }
 }
 

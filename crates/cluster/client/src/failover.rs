@@ -402,6 +402,11 @@ impl Node {
             .timeout(BULK_ATTEMPT_TIMEOUT)
     }
 
+    /// Like [`Node::stream`], on a connection that a late ping does not end.
+    pub(crate) fn thin_stream(&self, path: &str) -> RequestBuilder {
+        self.connections.thin().get(format!("{}{path}", self.url))
+    }
+
     /// A `GET` whose body may take any time.
     pub fn stream(&self, path: &str) -> RequestBuilder {
         self.connections.prompt().get(format!("{}{path}", self.url))

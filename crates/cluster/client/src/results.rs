@@ -10,6 +10,7 @@ use contrail_query::sets::{Block, Cursor, Gatherer, Size, Speller};
 use reqwest::Response;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::connections::PING_TIMEOUT;
 use crate::failover::{Watch, describe};
 use crate::frames::{Frame, Frames};
 use crate::queries::query_path;
@@ -41,6 +42,8 @@ pub struct Results {
     progress: Option<Progress>,
     /// When the first connection failed, of those since the query was last seen to move.
     failing_since: Option<Instant>,
+    /// Connections keep breaking while bytes arrive, as they do if pings wait behind those bytes.
+    is_link_thin: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -74,6 +77,7 @@ impl Client {
             speller: Speller::new(KEPT_TEXT_BYTES),
             progress: None,
             failing_since: None,
+            is_link_thin: false,
         }
     }
 
@@ -176,16 +180,21 @@ impl Results {
                 self.watch.begin_anew();
                 let (after, through) = (self.cursor.last_sink().map(Big), self.range.through);
                 let request = ResultsRequest { after, through, format: ResultsFormat::Sets };
-                let build = |node: &Node| node.stream(&self.path).query(&request);
+                let stream = if self.is_link_thin { Node::thin_stream } else { Node::stream };
+                let build = |node: &Node| stream(node, &self.path).query(&request);
                 let opening = self.client.exchange_at(build, |response| async { Ok(response) });
                 self.response.insert(opening.await?)
             }
         };
         let chunk = async {
+            let began = Instant::now();
             match timeout(SILENCE_MAX, response.chunk()).await {
                 Ok(Ok(Some(chunk))) => Ok(chunk),
                 Ok(Ok(None)) => Err(Error::Unreachable("the stream had no end marker".into())),
-                Ok(Err(error)) => Err(Error::Unreachable(describe(error))),
+                Ok(Err(error)) => {
+                    self.is_link_thin |= self.failing_since.is_some() && began.elapsed() < PING_TIMEOUT;
+                    Err(Error::Unreachable(describe(error)))
+                }
                 Err(_) => Err(Error::Unreachable("the node fell silent".into())),
             }
         };

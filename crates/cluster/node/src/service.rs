@@ -429,6 +429,10 @@ pub(crate) fn unreadable(error: contrail_recording::Error) -> ApiError {
     if let contrail_recording::Error::NoRoom = error {
         return ApiError::busy(error, 1);
     }
-    let code = if error.is_bad_input() { ErrorCode::BadRecording } else { ErrorCode::Unavailable };
+    let code = match error {
+        contrail_recording::Error::Deleted => ErrorCode::UnknownRecording,
+        _ if error.is_bad_input() => ErrorCode::BadRecording,
+        _ => ErrorCode::Unavailable,
+    };
     ApiError::new(code, error)
 }

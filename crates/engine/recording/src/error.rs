@@ -16,6 +16,8 @@ pub enum Error {
     Store { action: String, cause: String },
     #[error("there is no manifest, so this is not a recording, or it was interrupted")]
     Missing,
+    #[error("the cluster does not have the recording; it may have been deleted")]
+    Deleted,
     #[error("there is a recording here already; remove it or choose another place")]
     Exists,
     #[error(

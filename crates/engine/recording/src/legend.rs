@@ -27,9 +27,6 @@ const FIRST_WRITTEN_FILE_CHANNEL: Channel = Channel(4_100_000_000);
 /// Each line of a shorter text file is an input of its own.
 pub const LONGEST_FILE_BY_LINES: usize = 1 << 20;
 
-/// A legend that is not thorough reads so many windows of events for one channel. So its cost for an
-/// event does not grow with the run.
-const QUICK_WINDOWS_MAX: usize = 64;
 /// What was learnt of channels is forgotten once it takes about this much.
 const REMEMBERED_BYTES_MAX: usize = 16 << 20;
 
@@ -68,7 +65,6 @@ pub struct Connection {
 #[derive(Debug)]
 pub struct Legend {
     recording: Recording,
-    windows_max: usize,
     /// Whether the guest speaks the control protocol, once that is known.
     speaks_protocol: Option<bool>,
     /// The channels that were asked about.
@@ -87,16 +83,10 @@ impl Connection {
 }
 
 impl Legend {
-    /// For showing events. It may give up on a channel that was opened far from where it looks.
+    /// It finds every channel that the run announces, however much of the run that takes.
     pub fn new(recording: &Recording) -> Legend {
-        Legend { windows_max: QUICK_WINDOWS_MAX, ..Legend::thorough(recording) }
-    }
-
-    /// For choosing and counting events. It finds every channel that the run announces.
-    pub fn thorough(recording: &Recording) -> Legend {
         Legend {
             recording: recording.clone(),
-            windows_max: usize::MAX,
             speaks_protocol: None,
             channels: HashMap::new(),
             remembered_bytes: 0,
@@ -150,7 +140,7 @@ impl Legend {
             let side = if event.channel < FIRST_FILE_CHANNEL { Side::Inputs } else { side };
             let announcements = (self.by_side.entry(side))
                 .or_insert_with(|| Announcements::new(&self.recording, side));
-            let found = announcements.find(event, self.windows_max)?;
+            let found = announcements.find(event)?;
             if self.remembered_bytes > REMEMBERED_BYTES_MAX {
                 (self.channels, self.remembered_bytes) = Default::default();
             }

@@ -4,12 +4,17 @@
 //! matched against each event by itself, so that `^` and `$` mean the ends of an event. So are
 //! whole words, and [their filters](crate::words) spare most blocks of events that search.
 
-use std::{collections::VecDeque, fmt::Write};
+mod expressions;
+
+use std::collections::VecDeque;
 
 use contrail_machine::Event;
 use contrail_query::{Range, Selector, Term};
-use regex::bytes::{Regex, RegexBuilder};
+use regex::bytes::Regex;
+use regex_syntax::is_word_character;
 
+pub use self::expressions::regular_expression;
+use self::expressions::{compile, escaped};
 use crate::{
     Error, Hit, Recording, Side, WordFilters,
     events::Cursor,
@@ -17,16 +22,11 @@ use crate::{
     occurrences,
     search::CORES,
     storage::Task,
-    words::{self, Filter, Verdict, is_word_byte},
+    words::{self, Filter, Verdict},
 };
 
 /// A regular expression needs an event in one piece.
 const MATCHED_EVENT_BYTES_MAX: u32 = 16 << 20;
-const EXPRESSION_BYTES_MAX: usize = 1024;
-/// For the compiled form of an expression, and again for each thread's cache.
-const AUTOMATON_BYTES_MAX: usize = 1 << 20;
-/// At worst each byte that is searched takes a step for each state of a user's own expression.
-const EXPRESSION_AUTOMATON_BYTES_MAX: usize = 128 << 10;
 /// Each takes a block of the index, a chunk of bytes and its hits: about 30 MiB at worst.
 const BLOCKS_AT_ONCE_MAX: usize = 8;
 /// The filters of so many blocks are read in one round trip.
@@ -81,30 +81,6 @@ struct Matches {
     found: std::vec::IntoIter<Event>,
 }
 
-/// Compiles what a user has typed. It matches bytes, so `.` takes any byte but a newline, and `\w`
-/// only ASCII.
-pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Regex, String> {
-    if written.len() > EXPRESSION_BYTES_MAX {
-        return Err(format!("a regular expression may have {EXPRESSION_BYTES_MAX} bytes"));
-    }
-    compile_within(EXPRESSION_AUTOMATON_BYTES_MAX, written, ignores_case)
-}
-
-fn compile(written: &str, ignores_case: bool) -> Result<Regex, String> {
-    compile_within(AUTOMATON_BYTES_MAX, written, ignores_case)
-}
-
-fn compile_within(bytes_max: usize, written: &str, ignores_case: bool) -> Result<Regex, String> {
-    let mut builder = RegexBuilder::new(written);
-    builder.unicode(false).case_insensitive(ignores_case);
-    let built = builder.size_limit(bytes_max).dfa_size_limit(AUTOMATON_BYTES_MAX).build();
-    built.map_err(|error| {
-        let message = error.to_string();
-        let reason = message.lines().last().unwrap_or_default().trim_start_matches("error: ");
-        format!("the regular expression is not valid: {reason}")
-    })
-}
-
 impl Needle {
     /// From the options of a search, which may give a text or an expression.
     pub fn new(
@@ -127,17 +103,18 @@ impl Needle {
     }
 
     /// It matches where no letter, digit or underscore lengthens the text's first word or its last.
-    /// Only ASCII letters have two cases.
     pub fn whole_words(text: &[u8], ignores_case: bool) -> Result<Needle, String> {
-        let hashes = words::telling_words(text);
-        if hashes.is_empty() {
+        let characters = String::from_utf8_lossy(text);
+        if !characters.contains(is_word_character) {
             return Err("a search for whole words needs a text with a letter or a digit".into());
         }
-        let edge =
-            |byte: Option<&u8>| if byte.is_some_and(|&it| is_word_byte(it)) { r"\b" } else { "" };
-        let mut written = edge(text.first()).to_owned();
-        text.iter().for_each(|byte| _ = write!(written, "\\x{byte:02x}"));
-        let expression = compile(&(written + edge(text.last())), ignores_case)?;
+        let edges =
+            [characters.starts_with(is_word_character), characters.ends_with(is_word_character)];
+        let [start, end] = edges.map(|is_in_word| if is_in_word { r"\b" } else { "" });
+        let expression = compile(&format!("{start}{}{end}", escaped(text)), ignores_case)?;
+        // The long s and the Kelvin sign match ASCII letters, which would lengthen the filters' words.
+        let can_filter = !characters.contains(['\u{17f}', '\u{212a}']);
+        let hashes = if can_filter { words::telling_words(text) } else { Vec::new() };
         Ok(Needle::Words(Words { expression, hashes, filters: None }))
     }
 
@@ -187,16 +164,6 @@ impl Default for Needle {
     fn default() -> Needle {
         Needle::Text(Vec::new())
     }
-}
-
-/// An expression for these very bytes, in which the letters of every script have their cases.
-fn escaped(text: &[u8]) -> String {
-    let mut expression = String::new();
-    for chunk in text.utf8_chunks() {
-        _ = write!(expression, "(?u:{})", regex::escape(chunk.valid()));
-        chunk.invalid().iter().for_each(|byte| _ = write!(expression, "\\x{byte:02x}"));
-    }
-    expression
 }
 
 impl Recording {

@@ -160,7 +160,10 @@ async fn get(
 ) -> Result<Option<Bytes>, Error> {
     let failed = |error| Error::store(format!("read {name}"), error);
     let object = match store.get_opts(&name.into(), options).await {
-        Err(object_store::Error::NotFound { .. }) => return Ok(None),
+        Err(object_store::Error::NotFound { source, .. }) => {
+            let is_deleted = matches!(source.downcast_ref(), Some(Error::Deleted));
+            return if is_deleted { Err(Error::Deleted) } else { Ok(None) };
+        }
         other => other.map_err(failed)?,
     };
     if object.meta.size > limit {

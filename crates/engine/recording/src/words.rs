@@ -56,7 +56,7 @@ const PAGES_MAX: u64 = 2048;
 /// Of a text with more words, only the longest are looked up.
 const LOOKED_UP_WORDS_MAX: usize = 3;
 
-pub(crate) fn is_word_byte(byte: u8) -> bool {
+fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_'
 }
 

@@ -55,6 +55,9 @@ pub struct VariableRequest {
 /// A global variable or a part of one, just before the first input that is later than some time.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Variable {
+    /// Present if the run's start has expired. Nothing before that is covered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<crate::KeptFrom>,
     pub address: u32,
     pub size: u32,
     /// How many instructions had completed.
@@ -90,6 +93,9 @@ pub struct ReplyRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RequestOfReply {
+    /// Present if the run's start has expired. Nothing before that is covered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<crate::KeptFrom>,
     pub reply: Excerpt,
     /// Absent unless just one input can be its request. That is on the output's channel, or on any
     /// if no input has come on that one.

@@ -26,7 +26,7 @@ pub struct Excerpt {
     /// Nanoseconds since 1970.
     pub time: Big,
     pub channel: u32,
-    /// What the channel stands for, if the run says so and that was found in time.
+    /// What the channel stands for, if the run says so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub channel_info: Option<ChannelInfo>,
     pub instruction: Big,
@@ -40,6 +40,30 @@ pub struct Excerpt {
     /// The bytes that match the search, or take part in the answer, as ascending offsets in the
     /// event, each `[first, last]`.
     pub marked: Vec<[u32; 2]>,
+    /// In a list of an answer's events: later stretches that take part in it, or match the search.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub further: Vec<Passage>,
+    /// In such a list: how many bytes take part beyond the last stretch.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub marked_left_out: u32,
+}
+
+/// Its fields are those of an `Excerpt`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Passage {
+    pub offset: u32,
+    pub hex: String,
+    pub marked: Vec<[u32; 2]>,
+}
+
+impl From<Excerpt> for Passage {
+    fn from(Excerpt { offset, hex, marked, .. }: Excerpt) -> Passage {
+        Passage { offset, hex, marked }
+    }
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -78,6 +102,9 @@ pub struct EventSearch {
 /// In the order of the run. A page searches only so much, so it may be empty and have a `next`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct EventPage {
+    /// Present if the run's start has expired. Nothing before that is covered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<crate::KeptFrom>,
     /// If several events of a channel split the text, this has the one in which it ends.
     pub events: Vec<Excerpt>,
     /// The other events that hold a part of such a text. They may be on an earlier page too.
@@ -150,6 +177,9 @@ pub struct WindowRequest {
 /// The part of a run between two times.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Window {
+    /// Present if the run's start has expired. Nothing before that is covered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<crate::KeptFrom>,
     /// The first nanosecond of `from`, if that was given.
     pub from: Option<Big>,
     /// The last nanosecond of `to`, if that was given.
@@ -164,6 +194,9 @@ pub struct Window {
 /// How many events fall into each of some equal columns of time.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Timeline {
+    /// Present if the run's start has expired. Nothing before that is covered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<crate::KeptFrom>,
     pub from: Big,
     pub to: Big,
     pub inputs: Vec<f64>,

@@ -136,7 +136,7 @@ impl<'a, S: Site> Crossings<'a, S> {
         let (recording, side) =
             (self.scope.open(self.site, service)?, far_side(self.scope.direction));
         let (mut legend, mut batch, mut unpaired) =
-            (Legend::thorough(&recording), Vec::new(), HashMap::new());
+            (Legend::new(&recording), Vec::new(), HashMap::new());
         for event in recording.events_among(side, Grain::Byte, runs).take(BATCH_EVENTS) {
             let event = event?;
             if !self.pairings.contains_key(&(service, event.channel))
@@ -180,7 +180,8 @@ impl<'a, S: Site> Crossings<'a, S> {
                 continue;
             }
             let may_be_unsaved = has_opening(service.unsaved)
-                || (has_opening(service.silent) && self.may_be_at(other, end.connection)?);
+                || (has_opening(service.silent) && self.may_be_at(other, end.connection)?)
+                || (has_opening(service.replaced) && self.may_have_served_on(other, end)?);
             for (fate, may_lack) in
                 [(Fate::Unsaved, may_be_unsaved), (Fate::Expired, has_opening(service.expired))]
             {
@@ -208,6 +209,22 @@ impl<'a, S: Site> Crossings<'a, S> {
         let (own, Connection { peer, dialled, .. }) = (self.addresses.all(service)?, connection);
         let has_port = || own.listeners().iter().any(|it| it.port() == peer.port());
         Ok(own.may_include(peer.ip()) || (dialled && has_port()))
+    }
+
+    /// Whether a replaced run may be the peer. After a restart on one host, the other clients on that host
+    /// must not be in doubt.
+    fn may_have_served_on(&mut self, replaced: usize, end: End) -> Result<bool, S::Error> {
+        let (scope, Connection { peer, dialled, .. }) = (self.scope, end.connection);
+        let (own, host) = (self.addresses.usual(replaced)?, peer.ip());
+        if dialled || !own.includes(host) {
+            return Ok(dialled && own.listeners().contains(&peer));
+        }
+        for other in end.contemporaries(scope).filter(|&it| scope.services[it].replaced.is_none()) {
+            if self.addresses.usual(other)?.includes(host) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn has_addresses(&mut self, service: usize) -> Result<bool, S::Error> {

@@ -45,6 +45,9 @@ pub struct Service {
     /// connections to its own addresses are in doubt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub silent: Option<Range>,
+    /// The times after a later run took its name. It may still serve beside that, as in a rolling deployment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced: Option<Range>,
     /// The times at which its run may have done what has expired.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired: Option<Range>,
@@ -56,14 +59,23 @@ pub struct Service {
 impl Service {
     /// One that lacks nothing.
     pub fn new(recording: RecordingId, times: Range) -> Service {
-        let (can_grow, unsaved, silent, expired, gaps) = Default::default();
-        Service { recording, times, can_grow, unsaved, silent, expired, gaps }
+        let (can_grow, unsaved, silent, replaced, expired, gaps) = Default::default();
+        Service { recording, times, can_grow, unsaved, silent, replaced, expired, gaps }
     }
 
-    /// For a run whose name a later one took while it still ran. It has probably been stopped since.
+    /// For a run whose name a later one has taken. It has probably been stopped, but nothing proves that.
     pub fn superseded(self) -> Service {
-        let silent = self.unsaved.map(|it| Range { last: self.silent.unwrap_or(it).last, ..it });
-        Service { unsaved: None, silent, ..self }
+        let Some(unsaved) = self.unsaved else { return self };
+        match self.silent.unwrap_or(unsaved).last {
+            // It was heard from after the later one had begun.
+            last @ u64::MAX => {
+                Service { unsaved: None, silent: Some(Range { last, ..unsaved }), ..self }
+            }
+            first => {
+                let last = first.saturating_add(OUTAGE_MAX);
+                Service { replaced: Some(Range { first, last }), ..self }
+            }
+        }
     }
 
     /// Its `times`, and those after them in which it was idle.
@@ -73,7 +85,7 @@ impl Service {
     }
 
     pub(crate) fn may_have_run_in(&self, times: Range) -> bool {
-        [Some(self.times), self.unsaved, self.silent, self.expired]
+        [Some(self.times), self.unsaved, self.silent, self.replaced, self.expired]
             .iter()
             .flatten()
             .any(|it| it.overlaps(times))

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use contrail_api::{Direction, Fate, KnownSpan, Lifetime};
-use contrail_flows::{Demand, Flow, Outline, Scope, Site, follow};
+use contrail_flows::{Demand, Flow, Outline, Scope, Service, Site, follow};
 use contrail_machine::InstructionCount;
 use contrail_query::sets::{self, Block};
 use contrail_query::{Policy, Query, Range, Selector, Term, canonical_text};
@@ -13,7 +13,7 @@ use contrail_recording::{
     Ending, Options, Recording, RecordingId, RetentionOrder, Saving, TrafficReader, record,
     record_and_save,
 };
-use contrail_testkit::{Byte, Guest, Mixing, Route, Socket, System};
+use contrail_testkit::{Byte, Guest, Mixing, Route, Socket, System, open_bug};
 use object_store::memory::InMemory;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -451,4 +451,46 @@ fn a_flow_back_into_a_run_whose_start_has_expired_is_complete_only_from_what_tha
         };
         assert!(!is_complete_from(0) && is_complete_from(asked_at));
     }
+}
+
+#[test]
+fn a_run_that_serves_on_beside_its_successor_stays_in_doubt_at_its_own_addresses() {
+    let mut system = System::with_services(2);
+    system.accept(1, "192.0.2.9:4001");
+    let (saved, replaced_at) = (system.guests().remove(1), system.now() + 1);
+    system.wait(60);
+    let [stranger, caller] = ["192.0.2.9:4000", "10.0.0.2:4000"].map(|peer| {
+        let socket = system.accept(0, peer);
+        system.receive(socket, b"echo", Route::to(socket));
+        socket
+    });
+    let client = pass_on(&mut system, 5000, b"card");
+    let mut site = Recorded::new(system.guests());
+    site.end_early(1, &saved);
+    let lifetime = Lifetime { over_by: Some(replaced_at), ..Lifetime::default() };
+    let span = futures::executor::block_on(KnownSpan::of_recording(&site.0[1].1, lifetime));
+    let demand = Demand { direction: Direction::Sinks, times: Range::ALL, asked_at: u64::MAX };
+    let front = Service::new(site.0[0].1.id(), Range::only(system.now()));
+    let back = demand.service(site.0[1].1.id(), span.unwrap(), None).superseded();
+    let scope = Scope::new(Direction::Sinks, Policy::Data, Range::ALL, front, [back]).unwrap();
+    for (socket, fate) in
+        [(client, Fate::Unsaved), (caller, Fate::Unsaved), (stranger, Fate::Unrecorded)]
+    {
+        let query = scope.first_query(Query { sources: on(socket), ..Query::default() }).unwrap();
+        assert_eq!(site.fates(&follow(&site, &scope, query).unwrap()), [(0, fate, 4)]);
+    }
+}
+
+#[test]
+fn a_flow_through_an_address_translator_crosses_or_is_not_complete() {
+    let (mut system, address) = (System::with_services(2), |text: &str| text.parse().unwrap());
+    let client = system.accept(0, "192.0.2.1:4000");
+    let near = system.open(0, "connected", address("10.96.0.9:80"), address("10.0.0.1:5000"));
+    let far = system.open(1, "open", address("10.0.0.254:61000"), address("10.0.0.2:7000"));
+    system.receive(client, b"card", Route::to(near));
+    system.receive(far, b"card", TO_LOG);
+    let flow = Recorded::new(system.guests()).sinks_of(client, Range::ALL);
+    open_bug("K9", "it ends at the translator", || {
+        assert!(flow.recordings.len() == 2 || !flow.is_complete(), "it ends at the translator");
+    });
 }

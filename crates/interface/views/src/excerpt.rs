@@ -1,23 +1,22 @@
 //! Events with as many of their bytes as a page should show.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
 use contrail_api::{Big, EventSide, Excerpt};
 use contrail_machine::{Event, EventNumber};
-use contrail_recording::{ChannelInfo, Error, EventBytes, Legend, Recording, Side};
+use contrail_query::Range as Run;
+use contrail_recording::{Error, EventBytes, Legend, Recording, Side};
 
 /// For an event in a list.
 pub(crate) const LISTED_BYTES_MAX: u32 = 1024;
+/// An event of an answer is listed with up to so many stretches of that length.
+const STRETCHES_MAX: usize = 8;
 /// For an event by itself.
 const SINGLE_BYTES_MAX: u32 = 8192;
 /// What a long event shows before the first byte of interest, at least.
 const CONTEXT_BYTES: u32 = 64;
 /// Excerpts begin where a line of hex does.
 const ALIGNMENT: u32 = 16;
-/// Finding where a connection was opened can take a search of millions of events. After this long,
-/// further excerpts give only their channel's number.
-const DESCRIBING_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// One event, from `offset` on.
 pub fn event(
@@ -51,13 +50,12 @@ pub(crate) struct ExcerptReader {
     pub(crate) bytes: EventBytes,
     side: Side,
     legend: Legend,
-    describing_time: Duration,
 }
 
 impl ExcerptReader {
     pub(crate) fn new(recording: &Recording, side: Side) -> ExcerptReader {
         let (bytes, legend) = (recording.event_bytes(side), Legend::new(recording));
-        ExcerptReader { bytes, side, legend, describing_time: Duration::ZERO }
+        ExcerptReader { bytes, side, legend }
     }
 
     pub(crate) fn read(
@@ -74,23 +72,44 @@ impl ExcerptReader {
             number: Big(event.number.0),
             time: Big(event.time.0),
             channel: event.channel.0,
-            channel_info: self.describe(event)?,
+            channel_info: self.legend.describe(self.side, event)?,
             instruction: Big(event.instruction.0),
             position: Big(event.position.0),
             length: event.len,
             offset: offsets.start,
             hex: hex::encode(self.bytes.read(position, offsets.len() as u32)?),
             marked,
+            further: Vec::new(),
+            marked_left_out: 0,
         })
     }
 
-    fn describe(&mut self, event: &Event) -> Result<Option<ChannelInfo>, Error> {
-        if self.describing_time > DESCRIBING_TIME_MAX {
-            return Ok(None);
+    /// Shows the bytes around those at the `wanted` offsets, in as many stretches as a list has room for.
+    /// The `marked` offsets are among the wanted ones.
+    pub(crate) fn read_around(
+        &mut self,
+        event: &Event,
+        wanted: &[Run],
+        marked: &[Run],
+    ) -> Result<Excerpt, Error> {
+        let beyond = |offset: u32| Run { first: offset.into(), last: u64::MAX };
+        let (mut stretches, mut end) = (Vec::new(), 0);
+        while stretches.len() < STRETCHES_MAX
+            && let Some(next) = beyond(end).clip(wanted).next()
+        {
+            let shown = around(event, next.first as u32);
+            let shown = shown.start.max(end)..shown.end;
+            end = shown.end;
+            let within = Run { first: shown.start.into(), last: u64::from(end) - 1 };
+            let marks = within.clip(marked).map(|run| [run.first as u32, run.last as u32]);
+            stretches.push(self.read(event, shown, marks.collect())?);
         }
-        let began = Instant::now();
-        let info = self.legend.describe(self.side, event);
-        self.describing_time += began.elapsed();
-        info
+        let left_out = beyond(end).clip(marked).map(|run| (run.last - run.first + 1) as u32);
+        let further = stretches.split_off(1).into_iter().map(Into::into);
+        Ok(Excerpt {
+            further: further.collect(),
+            marked_left_out: left_out.sum(),
+            ..stretches.remove(0)
+        })
     }
 }

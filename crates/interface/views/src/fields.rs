@@ -25,6 +25,8 @@ pub(crate) struct Fields {
     matches: [(Peekable<Hits>, EventBytes); 2],
     /// Those of the events.
     channels: HashMap<Channel, Latest>,
+    /// The channels whose last events are still to come, the one that ends first at the end.
+    endings: Vec<(InstructionCount, Channel)>,
     held_bytes: usize,
 }
 
@@ -35,14 +37,14 @@ struct Latest {
 }
 
 impl Fields {
-    /// `events` are all that will be asked about.
+    /// `events` are all that may be asked about.
     pub(crate) fn new(
         recording: &Recording,
         side: Side,
         events: impl Iterator<Item = Result<Event, Error>>,
         expression: &Regex,
     ) -> Result<Fields, Error> {
-        let (mut legend, mut latest) = (Legend::thorough(recording), HashMap::new());
+        let (mut legend, mut latest) = (Legend::new(recording), HashMap::new());
         let mut time = Range { first: u64::MAX, last: 0 };
         for event in events {
             let event = event?;
@@ -62,18 +64,29 @@ impl Fields {
         let matches = [Side::Inputs, Side::Outputs].map(|side| {
             (recording.find(side, &selector, &needle).peekable(), recording.event_bytes(side))
         });
-        Ok(Fields { expression: expression.clone(), matches, channels: latest, held_bytes: 0 })
+        let mut endings =
+            Vec::from_iter(latest.iter().map(|(&it, own)| (own.last_instruction, it)));
+        endings.sort_unstable_by(|one, other| other.cmp(one));
+        Ok(Fields {
+            expression: expression.clone(),
+            matches,
+            channels: latest,
+            endings,
+            held_bytes: 0,
+        })
     }
 
     pub(crate) fn value_of(&mut self, event: &Event) -> Result<Option<String>, Error> {
         while let Some(place) = self.side_of_next_match(event) {
             let (matches, bytes) = &mut self.matches[place];
             let matching = matches.next().expect("it was just seen")?.event;
-            let latest = self.channels.get_mut(&matching.channel);
-            let Some(latest) = latest.filter(|it| matching.instruction <= it.last_instruction)
-            else {
-                continue;
-            };
+            while let Some((_, channel)) =
+                self.endings.pop_if(|(last, _)| *last < matching.instruction)
+            {
+                let value = self.channels.remove(&channel).and_then(|ended| ended.value);
+                self.held_bytes -= value.map_or(0, |value| value.len());
+            }
+            let Some(latest) = self.channels.get_mut(&matching.channel) else { continue };
             let value = value_in(&self.expression, bytes.of(&matching)?);
             self.held_bytes += value.as_ref().map_or(0, String::len);
             self.held_bytes -=
@@ -83,11 +96,7 @@ impl Fields {
                 return Err(Error::TooLarge { what, limit: HELD_BYTES_MAX as u64 });
             }
         }
-        let Some(latest) = self.channels.get_mut(&event.channel) else { return Ok(None) };
-        if latest.last_instruction > event.instruction {
-            return Ok(latest.value.clone());
-        }
-        Ok(latest.value.take().inspect(|value| self.held_bytes -= value.len()))
+        Ok(self.channels.get(&event.channel).and_then(|latest| latest.value.clone()))
     }
 
     /// `None` if no match is left up to the event. An error comes before any match.

@@ -164,7 +164,7 @@ impl Ends {
             },
             skipped: Big(involved.skipped),
             matching: Big(involved.matching),
-            listed: involved.excerpts(recording, side)?,
+            listed: involved.excerpts(recording, side, sifting)?,
             groups: involved.groups,
             cut_short: involved.cut_short || stop != Stop::End,
         })
@@ -173,13 +173,20 @@ impl Ends {
 
 impl Involved {
     /// The listed events.
-    pub fn excerpts(&self, recording: &Recording, side: Side) -> Result<Vec<Excerpt>, Error> {
+    pub fn excerpts(
+        &self,
+        recording: &Recording,
+        side: Side,
+        sifting: &Sifting,
+    ) -> Result<Vec<Excerpt>, Error> {
         let mut reader = excerpt::ExcerptReader::new(recording, side);
         let read = |Marked { event, offsets }: &Marked| {
-            let shown = excerpt::around(event, offsets[0].first as u32);
-            let within = Range { first: shown.start.into(), last: u64::from(shown.end) - 1 };
-            let marked = within.clip(offsets).map(|run| [run.first as u32, run.last as u32]);
-            reader.read(event, shown, marked.collect())
+            let (needle, mut wanted) = (&sifting.filter.needle, RunSet::default());
+            wanted.add(offsets);
+            if !needle.is_everywhere() && event.len > excerpt::LISTED_BYTES_MAX {
+                wanted.add(needle.runs_in(reader.bytes.of(event)?).next().as_slice());
+            }
+            reader.read_around(event, &wanted.into_runs(), offsets)
         };
         self.listed.iter().map(read).collect()
     }
@@ -211,8 +218,28 @@ impl Involved {
         runs: Vec<Range>,
         sifting: &Sifting,
     ) -> Result<Involved, Error> {
+        let mut groups = Groups::new(sifting);
+        let mut involved = Involved::count(recording, side, grain, runs, sifting, &mut groups)?;
+        if let Some(mut frequent) = groups.for_a_second_pass().filter(|_| !involved.cut_short) {
+            let runs = involved.rest.runs.clone();
+            let again = Involved::count(recording, side, grain, runs, sifting, &mut frequent)?;
+            if !again.cut_short {
+                (involved, groups) = (again, frequent);
+            }
+        }
+        Ok(Involved { groups: groups.largest(sifting), ..involved })
+    }
+
+    fn count(
+        recording: &Recording,
+        side: Side,
+        grain: Grain,
+        runs: Vec<Range>,
+        sifting: &Sifting,
+        groups: &mut Groups,
+    ) -> Result<Involved, Error> {
         let (mut involved, mut channels) = (Involved::default(), HashSet::new());
-        let (mut groups, batch) = (Groups::new(sifting), sifting.limit.min(BATCH_EVENTS));
+        let batch = sifting.limit.min(BATCH_EVENTS);
         let needle = &sifting.filter.needle;
         let needs_bytes = !needle.is_everywhere() || sifting.grouping == Some(Grouping::Word);
         let (mut with_a_part, began) = (RunSet::default(), Instant::now());
@@ -265,7 +292,7 @@ impl Involved {
         sifting.keep_the_first(&mut involved.listed, batch);
         let events = sifting.limit.min((involved.matching - involved.skipped) as usize);
         involved.rest = Rest { grain, runs, with_a_part, events };
-        Ok(Involved { channels: channels.len(), groups: groups.largest(sifting), ..involved })
+        Ok(Involved { channels: channels.len(), ..involved })
     }
 
     /// Replaces `listed` with the next batch, which is empty after the last. `side` and `sifting`
@@ -449,6 +476,42 @@ mod tests {
             }
             assert!(listed == expected[..limit], "{order:?}");
         }
+    }
+
+    #[test]
+    fn a_long_event_shows_or_counts_each_byte_that_takes_part() {
+        let recording = echo([(1, ".".repeat(3000) + "NEEDLE" + &".".repeat(5000))]);
+        let sifting = Sifting { filter: containing("NEEDLE"), limit: 1, ..Sifting::default() };
+        let runs = [24, 1030, 6946].map(Range::only).into();
+        let involved = Involved::find(&recording, Side::Inputs, Grain::Byte, runs, &sifting);
+        let listed = involved.unwrap().excerpts(&recording, Side::Inputs, &sifting).unwrap();
+        let further = Vec::from_iter(listed[0].further.iter().map(|it| it.marked.concat()));
+        assert_eq!(listed[0].marked, [[24, 24]]);
+        assert_eq!(further, [vec![1030, 1030], vec![], vec![6946, 6946]]);
+        assert!(listed[0].further[1].hex.contains(&hex::encode("NEEDLE")));
+    }
+
+    fn groups_by_customer(recording: &Recording, filter: EventFilter) -> Vec<EventGroup> {
+        let sifting = Sifting { filter, limit: 3, ..Sifting::default() };
+        let sifting = sifting.grouped(None, Some(r"customer=(\w+)"), false).unwrap();
+        let all = vec![Range { first: 0, last: recording.facts().outputs - 1 }];
+        Involved::find(recording, Side::Outputs, Grain::Event, all, &sifting).unwrap().groups
+    }
+
+    #[test]
+    fn the_fields_of_events_that_a_filter_leaves_out_take_no_room() {
+        let texts = (0..90_000).map(|channel| (channel, format!("customer={channel:0200}")));
+        let recording = echo(texts.chain([(90_000, "customer=ann FAILED".into())]));
+        assert_eq!(groups_by_customer(&recording, containing("FAILED"))[0].name, "ann");
+    }
+
+    #[test]
+    fn the_largest_group_is_named_and_counted_though_it_comes_after_many_others() {
+        let name = |at| if at < 12_000 || at % 2 == 0 { format!("c{at}") } else { "acme".into() };
+        let recording = echo((0..32_000).map(|at| (1, format!("customer={}", name(at)))));
+        let groups = groups_by_customer(&recording, EventFilter::default());
+        let acme = groups.iter().find(|group| group.name == "acme").unwrap();
+        assert_eq!((acme.events.0, acme.first.0), (10_000, 12_001));
     }
 
     #[test]

@@ -34,7 +34,11 @@ impl FromStr for Peers {
         }
         let hosts = written.parse().map(host).or_else(|_| written.parse());
         let hosts = hosts.map_err(|_| "write a peer as 10.1.2.3, 10.1.2.3:4567 or 10.1.0.0/16")?;
-        Ok(Peers { hosts, port: None })
+        // Recordings never write IPv4 as IPv6.
+        let unmapped =
+            || IpNet::new(hosts.addr().to_canonical(), hosts.prefix_len().checked_sub(96)?).ok();
+        let is_mapped = hosts.addr() != hosts.addr().to_canonical();
+        Ok(Peers { hosts: is_mapped.then(unmapped).flatten().unwrap_or(hosts), port: None })
     }
 }
 
@@ -61,11 +65,46 @@ impl EventFilter {
     pub fn find(&self, recording: &Recording, side: Side, selector: &Selector) -> Hits {
         let hits = recording.find(side, selector, &self.needle);
         let Some(peers) = self.peers else { return hits };
-        let mut legend = Legend::thorough(recording);
+        let mut legend = Legend::new(recording);
         let mut if_included = move |hit: Result<Hit, Error>| {
             let hit = hit?;
             Ok(peers.include(&mut legend, side, &hit.event)?.then_some(hit))
         };
         Box::new(hits.filter_map(move |hit| if_included(hit).transpose()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use contrail_machine::EventNumber;
+    use contrail_recording::{CONTROL_CHANNEL, Matching};
+
+    use super::*;
+    use crate::testing::echo;
+
+    #[test]
+    fn a_network_may_be_written_in_the_mapped_form() {
+        assert_eq!("::ffff:127.0.0.0/104".parse::<Peers>(), "127.0.0.0/8".parse());
+    }
+
+    #[test]
+    fn a_text_in_any_case_is_found_though_two_events_split_it() {
+        let recording = echo([(1, "ca".to_owned()), (1, "rd".to_owned())]);
+        let matching = Matching { ignores_case: true, whole_words: false };
+        let needle = Needle::new(b"CARD".into(), None, matching).unwrap();
+        let hits = recording.find(Side::Inputs, &Selector::everything(), &needle).count();
+        contrail_testkit::open_bug("K12", "it is missed", || assert_eq!(hits, 1, "it is missed"));
+    }
+
+    #[test]
+    fn an_event_has_its_peer_though_its_connection_was_quiet_for_a_million_inputs() {
+        let open =
+            |channel| (CONTROL_CHANNEL.0, format!("open {channel} 10.1.2.3 1 10.0.0.1 80\n"));
+        let load = |count| std::iter::repeat_n((100, ".".to_owned()), count);
+        let texts = [open(100)].into_iter().chain(load(40_000)).chain([open(101)]);
+        let recording = echo(texts.chain(load(1_200_000)).chain([(101, "late".into())]));
+        let last = EventNumber(recording.facts().inputs - 1);
+        let listed = crate::excerpt::event(&recording, Side::Inputs, last, 0).unwrap().unwrap();
+        assert!(listed.channel_info.is_some());
     }
 }

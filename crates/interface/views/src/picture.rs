@@ -43,6 +43,7 @@ impl PictureReader {
         recording: &Recording,
         policy: Policy,
         grain: Grain,
+        first_sink: u64,
         stop: Stop,
     ) -> Result<Picture, Error> {
         let mut cut_short = self.0.lacks_sources();
@@ -60,7 +61,8 @@ impl PictureReader {
         let last = sink.map_or(0, |event| event.time.0).max(first);
         let columns = Columns { times: Range { first, last }, count: COLUMNS };
 
-        let next_sink = sinks.last().filter(|_| stop != Stop::End).map(|run| Big(run.last + 1));
+        let next_sink =
+            (stop != Stop::End).then(|| Big(sinks.last().map_or(first_sink, |run| run.last + 1)));
         let mut panel = |side, runs: &[Range]| {
             let (mut tally, started_at) = (Tally::default(), Instant::now());
             let mut walk = RunWalk(runs);
@@ -157,6 +159,13 @@ mod tests {
     use crate::testing::{echo, feed};
 
     #[test]
+    fn a_running_query_with_no_row_yet_has_a_next_sink() {
+        let (reader, recording) = (PictureReader::default(), echo([(1, "ab".to_owned())]));
+        let picture = reader.finish(&recording, Policy::Copy, Grain::Byte, 1, Stop::CaughtUp);
+        assert_eq!(picture.unwrap().next_sink, Some(Big(1)));
+    }
+
+    #[test]
     fn each_event_is_counted_once_in_its_lane_and_column() {
         let recording = echo((0..360).map(|index| (index % 120, "ab".to_owned())));
         // Both bytes of the last output draw on every input but the first.
@@ -164,7 +173,7 @@ mod tests {
         let rows = [718, 719].map(|sink| Row { sink, sources: sources.clone() });
         let mut reader = PictureReader::default();
         let stop = feed(&mut reader, &rows);
-        let picture = reader.finish(&recording, Policy::Copy, Grain::Byte, stop).unwrap();
+        let picture = reader.finish(&recording, Policy::Copy, Grain::Byte, 0, stop).unwrap();
 
         assert_eq!((picture.from, picture.to, picture.next_sink), (Big(1), Big(359), None));
         let cells = vec![Cell { column: 179, events: Big(1), first: Big(718) }];

@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use contrail_api::{Big, Candidates, RequestOfReply};
+use contrail_api::{Big, Candidates, KeptFrom, RequestOfReply};
 use contrail_machine::{Event, InstructionCount, RANDOM_CHANNEL};
 use contrail_query::{Grain, Range};
 use contrail_recording::{ChannelInfo, Error, Legend, Outline, Recording, Side};
@@ -157,6 +157,7 @@ pub fn describe_reply(
     let last = request.last().map(|input| excerpt::listed(recording, Side::Inputs, &input));
     let last_input = last.transpose()?;
     Ok(RequestOfReply {
+        kept_from: KeptFrom::of(recording.start()),
         reply: excerpt::listed(recording, Side::Outputs, &reply)?,
         request: last_input.clone().filter(|_| matches!(request, Request::One(_))),
         candidates: request.candidates(recording)?,

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use contrail_api::{Big, EventPage, Excerpt};
+use contrail_api::{Big, EventPage, Excerpt, KeptFrom};
 use contrail_machine::{Event, Position};
 use contrail_query::{Range, RunSet, Selector, Term};
 use contrail_recording::{Error, EventBytes, Hit, Needle, Outline, Recording, Side, occurrences};
@@ -63,7 +63,12 @@ fn search_within(recording: &Recording, search: &Search, bytes: u64) -> Result<E
     };
     let all: Vec<Excerpt> = listed.into_values().map(show).collect::<Result<_, _>>()?;
     let (events, earlier_parts) = all.into_iter().partition(|one| ends.contains(&one.instruction));
-    Ok(EventPage { events, earlier_parts, next: next.map(Big) })
+    Ok(EventPage {
+        kept_from: KeptFrom::of(recording.start()),
+        events,
+        earlier_parts,
+        next: next.map(Big),
+    })
 }
 
 impl Search {

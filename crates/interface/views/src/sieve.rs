@@ -15,7 +15,7 @@ use crate::fields::Fields;
 pub const OTHER_GROUPS: &str = "(others)";
 /// A sifting may have as many groups as its limit, but at least and at most these.
 const GROUPS_MAX: Range = Range { first: 10_000, last: 1_000_000 };
-const WORD_BYTES_MAX: usize = 24;
+const WORD_LETTERS_MAX: usize = 24;
 
 /// Judges the events of one side, which must come in order.
 pub(crate) struct Sieve<'a> {
@@ -32,6 +32,9 @@ pub(crate) struct Sieve<'a> {
 pub(crate) struct Groups {
     counts: HashMap<String, (u64, u64)>,
     most: u64,
+    /// The names that are frequent among all events, by the algorithm of Misra and Gries. It keeps each
+    /// that has over one in `most` of them.
+    frequent: HashMap<String, u64>,
 }
 
 impl<'a> Sieve<'a> {
@@ -49,7 +52,7 @@ impl<'a> Sieve<'a> {
         let fields = expression.map(|expression| {
             Fields::new(recording, side, recording.events_among(side, grain, runs), expression)
         });
-        let (bytes, legend) = (recording.event_bytes(side), Legend::thorough(recording));
+        let (bytes, legend) = (recording.event_bytes(side), Legend::new(recording));
         Ok(Sieve { side, sifting, with_a_part, bytes, legend, fields: fields.transpose()? })
     }
 
@@ -94,17 +97,33 @@ impl<'a> Sieve<'a> {
 impl Groups {
     pub(crate) fn new(sifting: &Sifting) -> Groups {
         let most = (sifting.limit as u64).clamp(GROUPS_MAX.first, GROUPS_MAX.last);
-        Groups { counts: HashMap::new(), most }
+        Groups { counts: HashMap::new(), most, frequent: HashMap::new() }
+    }
+
+    /// If some names have found no room, empty groups that have room for the frequent ones.
+    pub(crate) fn for_a_second_pass(&mut self) -> Option<Groups> {
+        self.counts.get(OTHER_GROUPS)?;
+        let counts = self.frequent.drain().map(|(name, _)| (name, (0, u64::MAX))).collect();
+        Some(Groups { counts, most: self.most, frequent: HashMap::new() })
     }
 
     /// Counts the event, and says whether it is within the group that the sifting asks for.
     pub(crate) fn add(&mut self, name: String, event: &Event, sifting: &Sifting) -> bool {
+        if let Some(lead) = self.frequent.get_mut(&name) {
+            *lead += 1;
+        } else if (self.frequent.len() as u64) < self.most {
+            self.frequent.insert(name.clone(), 1);
+        } else {
+            self.frequent.values_mut().for_each(|lead| *lead -= 1);
+            self.frequent.retain(|_, lead| *lead > 0);
+        }
         let has_room = (self.counts.len() as u64) < self.most
             || self.counts.contains_key(&name)
             || sifting.within.as_ref() == Some(&name);
         let name = if has_room { name } else { OTHER_GROUPS.into() };
         let is_within = sifting.is_within(&name);
-        self.counts.entry(name).or_insert((0, event.number.0)).0 += 1;
+        let (events, first) = self.counts.entry(name).or_insert((0, u64::MAX));
+        (*events, *first) = (*events + 1, event.number.0.min(*first));
         is_within
     }
 
@@ -129,9 +148,10 @@ fn peer_name(Connection { peer, dialled, .. }: Connection) -> String {
 }
 
 fn first_word(bytes: &[u8]) -> String {
-    let from_word =
-        bytes.iter().skip_while(|byte| byte.is_ascii_punctuation() || byte.is_ascii_whitespace());
-    let word = from_word.take_while(|byte| byte.is_ascii_alphabetic()).take(WORD_BYTES_MAX);
-    let word: String = word.map(|&byte| char::from(byte)).collect();
+    let is_before = |byte: &&u8| byte.is_ascii_punctuation() || byte.is_ascii_whitespace();
+    let rest = &bytes[bytes.iter().take_while(is_before).count()..];
+    let text = String::from_utf8_lossy(&rest[..rest.len().min(4 * WORD_LETTERS_MAX)]);
+    let word =
+        String::from_iter(text.chars().take_while(|it| it.is_alphabetic()).take(WORD_LETTERS_MAX));
     if word.is_empty() { "(no word)".into() } else { word }
 }

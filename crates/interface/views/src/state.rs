@@ -1,7 +1,7 @@
 //! What the machine held at one moment: at a crash, or in a variable. Each replays from the last
 //! checkpoint before that moment, without taint.
 
-use contrail_api::{Big, BitField, Crash, Frame, Operand, Variable};
+use contrail_api::{Big, BitField, Crash, Frame, KeptFrom, Operand, Variable};
 use contrail_machine::{
     End, Event, Fault, Instruction, InstructionCount, Memory, Op, Register, Time,
 };
@@ -95,6 +95,7 @@ pub fn variable(
         value: bits.read(bytes).to_string(),
     };
     Ok(Variable {
+        kept_from: KeptFrom::of(recording.start()),
         address: global.address.0,
         size: global.size,
         instruction: Big(moment.0),

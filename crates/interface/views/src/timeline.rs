@@ -1,6 +1,6 @@
 //! How many events a recording has at each time.
 
-use contrail_api::{Big, Timeline};
+use contrail_api::{Big, KeptFrom, Timeline};
 use contrail_query::{Range, Selector, Term};
 use contrail_recording::{Error, Outline, Recording, Side};
 
@@ -20,7 +20,14 @@ pub fn timeline(recording: &Recording, times: Range) -> Result<Timeline, Error> 
         false => count(recording, side, columns),
     });
     let (from, to) = (Big(times.first), Big(times.last));
-    Ok(Timeline { from, to, inputs: inputs?, outputs: outputs?, estimated })
+    Ok(Timeline {
+        kept_from: KeptFrom::of(recording.start()),
+        from,
+        to,
+        inputs: inputs?,
+        outputs: outputs?,
+        estimated,
+    })
 }
 
 fn count(recording: &Recording, side: Side, columns: Columns) -> Result<Vec<f64>, Error> {

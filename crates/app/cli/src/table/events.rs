@@ -11,6 +11,8 @@ use super::{Cell, Column, Run, Type, Writer};
 const TEXT_BYTES_MAX: u32 = 1024;
 /// How many inputs are held at once. Their texts take at most three times [`TEXT_BYTES_MAX`] each.
 const INPUTS_HELD_MAX: usize = 1 << 14;
+/// The same for outputs. Each run has one.
+const OUTPUTS_HELD_MAX: usize = 1 << 12;
 
 const COLUMNS: [(&str, Type); 5] = [
     ("event", Type::Number),
@@ -60,7 +62,9 @@ impl Events {
         let sources = runs.iter().map(|run| run.sources);
         let inputs = self.look_up(Side::Inputs, sources, INPUTS_HELD_MAX + 1)?;
         match runs {
-            _ if inputs.len() <= INPUTS_HELD_MAX => self.write_records(runs, &inputs, writer),
+            _ if inputs.len() <= INPUTS_HELD_MAX => runs
+                .chunks(OUTPUTS_HELD_MAX)
+                .try_for_each(|some| self.write_records(some, &inputs, writer)),
             [run] => self.write_long_run(*run, inputs, writer),
             _ => {
                 drop(inputs);

@@ -41,7 +41,7 @@ async fn upload(site: &Site, system: &System, prefix: &str) -> Vec<String> {
     ids
 }
 
-async fn json<T: DeserializeOwned>(client: &Client, path: &str) -> T {
+pub(crate) async fn json<T: DeserializeOwned>(client: &Client, path: &str) -> T {
     client.json(|node| node.request(Method::GET, path)).await.unwrap()
 }
 

@@ -1,6 +1,8 @@
 //! A flow across services, one of which is a live run whose past expires.
 
-use contrail_api::{Across, Direction, ErrorCode, Fate, NewQuery, QueryState, Spec};
+use contrail_api::{
+    Across, Direction, ErrorCode, Fate, ManyEventsPage, NewQuery, QueryState, Spec,
+};
 use contrail_client::Client;
 use contrail_query::Query;
 use contrail_recording::TrafficReader;
@@ -48,7 +50,18 @@ async fn a_stored_flow_outlives_the_lengths_that_it_names() {
     let ann = user(&site, "ann").await;
     let mut recorder = Recorder::start(&site, folder.path(), "--upload live").await;
     let front = record_front_beside(&site, &mut recorder).await;
+    let search = "/v1/events?contains=39393939&last_channel=0";
+    let first_page: ManyEventsPage = crate::across::json(&ann, search).await;
     move_start(&site, &mut recorder, LIVE_RUN, |start| start.output.0 > 0).await;
+    let rest = format!("{search}&start={}", first_page.next.unwrap());
+    let last_page: ManyEventsPage = crate::across::json(&ann, &rest).await;
+    let searched =
+        [first_page.recording, last_page.recording].map(|it| it.unwrap().name == LIVE_RUN);
+    assert_eq!(
+        (searched, last_page.next),
+        ([true, false], None),
+        "a run keeps its place as it expires"
+    );
     let naming = submit_flow(&ann, &front).await.unwrap();
     let (about, length) = loop {
         let length = newest_length(&site, LIVE_RUN).await;

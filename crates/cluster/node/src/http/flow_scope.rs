@@ -95,9 +95,11 @@ async fn widen(
     let (mut services, mut held) = (Vec::new(), HashMap::new());
     for (claim, span) in runs.all() {
         let found = demand.service(parse("recording ID", &claim.id)?, *span, earlier(claim));
-        let is_open_ended = span.unsaved.is_some_and(|times| times.last == u64::MAX);
-        let has_overlapped = is_open_ended && runs.superseded.contains(&claim.claim);
-        services.push(if has_overlapped { found.superseded() } else { found });
+        services.push(if runs.superseded.contains(&claim.claim) {
+            found.superseded()
+        } else {
+            found
+        });
         held.insert(found.recording, &claim.claim);
     }
     let own = services.remove(0);

@@ -136,8 +136,8 @@ impl FlowReader<'_> {
             let open = |id| recordings[&id].open().map_err(ViewError);
             sifting.deadline = Some(super::investigation::sifting_deadline());
             let mut listed = Vec::new();
-            let list = |SiftedPart { recording, name, involved, .. }: SiftedPart<'_>| {
-                let excerpts = involved.excerpts(&recording, chosen.side)?;
+            let list = |SiftedPart { recording, name, involved, sifting }: SiftedPart<'_>| {
+                let excerpts = involved.excerpts(&recording, chosen.side, &sifting)?;
                 listed.extend(excerpts.into_iter().map(|it| it.of(name)));
                 Ok(())
             };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::Request;
-use axum::http::{HeaderName, HeaderValue, StatusCode};
+use axum::http::{HeaderName, HeaderValue, StatusCode, Version, header::CONNECTION};
 use axum::response::Response;
 use axum::{BoxError, Router};
 use contrail_api::ApiError;
@@ -272,11 +272,15 @@ impl Connection {
     ) -> Result<Response, BoxError> {
         let (mut request, place) = placed?;
         request.extensions_mut().insert(self.clone());
-        let response = router.oneshot(request).await?;
+        let is_http_1 = request.version() < Version::HTTP_2;
+        let mut response = router.oneshot(request).await?;
         // A client that is told to ask another node may know only a load balancer, which can give
         // it another only on a new connection.
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             self.drain.cancel();
+            if is_http_1 {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
         }
         Ok(delivery::hold_until_sent(response, place).0)
     }

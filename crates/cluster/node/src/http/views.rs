@@ -10,8 +10,8 @@ use axum::Json;
 use axum::extract::State;
 use contrail_api::{
     AnswerPage, AnswerPageRequest, ApiError, Big, ErrorCode, EventPage, EventSearch, EventSide,
-    Excerpt, ExcerptRequest, Note, Picture, PictureRequest, QueryState, SinkRange, Timeline,
-    TimelineRequest, Token, Window, WindowRequest, times_between,
+    Excerpt, ExcerptRequest, KeptFrom, Note, Picture, PictureRequest, QueryState, SinkRange,
+    Timeline, TimelineRequest, Token, Window, WindowRequest, times_between,
 };
 use contrail_engine::Engine;
 use contrail_machine::{EventNumber, Time};
@@ -120,6 +120,7 @@ async fn window(
         let done_by = |time| contrail_views::moment_of(&recording, Time(time)).map_err(unreadable);
         let first = times.first.checked_sub(1).map(done_by).transpose()?.unwrap_or_default();
         Ok(Window {
+            kept_from: KeptFrom::of(recording.start()),
             from: from.map(|_| Big(times.first)),
             to: to.map(|_| Big(times.last)),
             first_instruction: Big(first.0),
@@ -239,7 +240,13 @@ async fn answer_picture(
         let (mut reader, grain) = (PictureReader::default(), reading.grain_of_outputs()?);
         let stop = reading.feed(&mut reader)?;
         reader
-            .finish(&reading.recording.open()?, reading.query.policy, grain, stop)
+            .finish(
+                &reading.recording.open()?,
+                reading.query.policy,
+                grain,
+                first_sink.unwrap_or_default().0,
+                stop,
+            )
             .map_err(unreadable)
     })
     .await

@@ -53,6 +53,7 @@ struct Block {
     numbers: Range,
     first_instruction: u64,
     first_window: usize,
+    may_have_notices: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +61,7 @@ struct WindowOutline {
     first_instruction: u64,
     /// Among the channels of its events.
     highest_connection: Option<Channel>,
+    has_notices: bool,
 }
 
 /// What an event of the control channel announces.
@@ -96,8 +98,15 @@ impl Announcement {
 impl Announcements {
     pub(super) fn new(recording: &Recording, side: Side) -> Announcements {
         let mut first_window = 0;
-        let block = |Outline { numbers, instructions, .. }| {
-            let block = Block { numbers, first_instruction: instructions.first, first_window };
+        let block = |outline: Outline| {
+            let may_have_notices = outline.may_hold(Range::only(CONTROL_CHANNEL.0.into()));
+            let Outline { numbers, instructions, .. } = outline;
+            let block = Block {
+                numbers,
+                first_instruction: instructions.first,
+                first_window,
+                may_have_notices,
+            };
             first_window = block.window_of(numbers.last) + 1;
             block
         };
@@ -112,38 +121,32 @@ impl Announcements {
         }
     }
 
-    /// The announcement of the event's channel, if reading `windows_max` windows finds it.
-    pub(super) fn find(
-        &mut self,
-        event: &Event,
-        mut windows_max: usize,
-    ) -> Result<Option<Announcement>, Error> {
+    /// The announcement of the event's channel.
+    pub(super) fn find(&mut self, event: &Event) -> Result<Option<Announcement>, Error> {
         let channel = event.channel;
         if let Some(found) = self.kept.iter().find_map(|window| window.get(&channel)) {
             return Ok(Some(found.clone()));
         }
         let Some(last) = self.window_at(event)? else { return Ok(None) };
         let nearby = [last, last.saturating_sub(1), 0];
-        if let Some(found) = self.find_among(nearby, channel, &mut windows_max)? {
+        if let Some(found) = self.find_among(nearby, channel)? {
             return Ok(Some(found));
         }
         let guess = self.first_window_beyond(channel, last)?;
-        self.find_among((0..=guess).rev().chain(guess + 1..last), channel, &mut windows_max)
+        self.find_among((0..=guess).rev().chain(guess + 1..last), channel)
     }
 
     fn find_among(
         &mut self,
         places: impl IntoIterator<Item = usize>,
         channel: Channel,
-        reads_left: &mut usize,
     ) -> Result<Option<Announcement>, Error> {
         let has_channel = |runs: &Vec<Range>| runs.iter().any(|run| run.contains(channel.0.into()));
         for place in places {
-            if *reads_left > 0 && self.announced.get(&place).is_none_or(has_channel) {
-                *reads_left -= 1;
-                if let Some(found) = self.read(place, channel)? {
-                    return Ok(Some(found));
-                }
+            if self.announced.get(&place).is_none_or(has_channel)
+                && let Some(found) = self.read(place, channel)?
+            {
+                return Ok(Some(found));
             }
         }
         Ok(None)
@@ -181,9 +184,13 @@ impl Announcements {
             let block = self.block_of(place);
             for event in self.recording.events_among(self.side, Grain::Event, &[block.numbers]) {
                 let Event { number, channel, instruction, .. } = event?;
-                let first =
-                    WindowOutline { first_instruction: instruction.0, highest_connection: None };
+                let first = WindowOutline {
+                    first_instruction: instruction.0,
+                    highest_connection: None,
+                    has_notices: false,
+                };
                 let outline = self.outlines.entry(block.window_of(number.0)).or_insert(first);
+                outline.has_notices |= channel == CONTROL_CHANNEL;
                 if channel < ARGUMENTS_CHANNEL {
                     outline.highest_connection = outline.highest_connection.max(Some(channel));
                 }
@@ -197,6 +204,9 @@ impl Announcements {
     }
 
     fn read(&mut self, place: usize, wanted: Channel) -> Result<Option<Announcement>, Error> {
+        if !self.block_of(place).may_have_notices || !self.outline(place)?.has_notices {
+            return Ok(None);
+        }
         let (mut kept, mut kept_bytes, mut channels) = (FxHashMap::default(), 0, RunSet::default());
         let numbers = self.block_of(place).numbers_in(place);
         for event in self.recording.events_among(self.side, Grain::Event, &[numbers]) {

@@ -52,7 +52,11 @@ impl Addresses {
 impl OwnAddresses {
     /// A service of which no address is known, or too many, may have any.
     pub fn may_include(&self, host: IpAddr) -> bool {
-        !(1..OWN_ADDRESSES_MAX).contains(&self.hosts.len()) || self.hosts.contains(&host)
+        !(1..OWN_ADDRESSES_MAX).contains(&self.hosts.len()) || self.includes(host)
+    }
+
+    pub fn includes(&self, host: IpAddr) -> bool {
+        self.hosts.contains(&host)
     }
 
     pub fn listeners(&self) -> &HashSet<SocketAddr> {

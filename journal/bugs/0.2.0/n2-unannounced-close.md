@@ -1,0 +1,11 @@
+# N2. After a 503 the connection closed unannounced
+
+**Found by** the tester of read errors.
+
+**How it showed.** An HTTP/1.1 client's next request failed.
+
+**Cause.** The reply was written before the draining took effect.
+
+**Fix.** It has `Connection: close`.
+
+**Test.** None.
