@@ -10,7 +10,6 @@ from contrail.transport import ContrailError, Transport
 from contrail.values import Event, Grouping, KeptFrom, Policy
 
 
-
 class Leg(NamedTuple):
     """The events of one recording that have one `fate`, such as `crossed` or `unrecorded`."""
 

@@ -192,7 +192,8 @@ impl Results {
                 Ok(Ok(Some(chunk))) => Ok(chunk),
                 Ok(Ok(None)) => Err(Error::Unreachable("the stream had no end marker".into())),
                 Ok(Err(error)) => {
-                    self.is_link_thin |= self.failing_since.is_some() && began.elapsed() < PING_TIMEOUT;
+                    self.is_link_thin |=
+                        self.failing_since.is_some() && began.elapsed() < PING_TIMEOUT;
                     Err(Error::Unreachable(describe(error)))
                 }
                 Err(_) => Err(Error::Unreachable("the node fell silent".into())),

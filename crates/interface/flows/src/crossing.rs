@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, HashMap};
 
 use contrail_api::{Direction, Fate};
 use contrail_machine::{Channel, Event, Position};
-use contrail_query::{Grain, Range};
+use contrail_query::{Grain, Range, Selector, Term};
 use contrail_recording::{
-    ARGUMENTS_CHANNEL, Connection, Ending, Legend, PlacedEvent, Recording, Side, StreamOffsets,
-    identities,
+    ARGUMENTS_CHANNEL, CONTROL_CHANNEL, Connection, Ending, Legend, PlacedEvent, Recording, Side,
+    StreamOffsets, identities,
 };
 
 use crate::address_book::AddressBook;
@@ -24,6 +24,8 @@ const BATCH_EVENTS: usize = 1 << 14;
 const REMEMBERED_CONNECTIONS_MAX: usize = 1 << 15;
 /// So many recordings are named for one connection, of those that may lack its other end.
 const SUSPECTS_MAX: usize = 8;
+/// How long a service may take over the clients that have waited for it.
+const ACCEPTING_NANOSECONDS_MAX: u64 = 1_000_000_000;
 const HASHED_BYTES_AT_ONCE: u64 = 1 << 20;
 
 pub(crate) struct Crossings<'a, S> {
@@ -181,7 +183,8 @@ impl<'a, S: Site> Crossings<'a, S> {
             }
             let may_be_unsaved = has_opening(service.unsaved)
                 || (has_opening(service.silent) && self.may_be_at(other, end.connection)?)
-                || (has_opening(service.replaced) && self.may_have_served_on(other, end)?);
+                || (has_opening(service.replaced) && self.may_have_served_on(other, end)?)
+                || self.may_have_left_in_backlog(other, end)?;
             for (fate, may_lack) in
                 [(Fate::Unsaved, may_be_unsaved), (Fate::Expired, has_opening(service.expired))]
             {
@@ -225,6 +228,28 @@ impl<'a, S: Site> Crossings<'a, S> {
             }
         }
         Ok(true)
+    }
+
+    /// Whether a run that was over when the connection was accepted may have dialled it before that.
+    fn may_have_left_in_backlog(&mut self, ended: usize, end: End) -> Result<bool, S::Error> {
+        let (Service { unsaved, silent, .. }, Connection { peer, local, dialled, opening, .. }) =
+            (self.scope.services[ended], end.connection);
+        let over_by = silent.or(unsaved).map(|times| times.last);
+        let Some(over_by) = over_by.filter(|&time| !dialled && time < opening.time.0) else {
+            return Ok(false);
+        };
+        let first =
+            if peer.ip() == local.ip() { over_by } else { with_skew(Range::only(over_by)).last };
+        // A service accepts its clients whenever it takes notices.
+        let time = Range { first, last: opening.time.0.saturating_sub(ACCEPTING_NANOSECONDS_MAX) };
+        let term =
+            Term { time, channels: Range::only(CONTROL_CHANNEL.0.into()), ..Term::EVERYTHING };
+        let notices = Selector { terms: Vec::from_iter((time.first <= time.last).then_some(term)) };
+        let has_looked_since = first <= self.scope.services[end.service].times.first || {
+            let recording = self.scope.open(self.site, end.service)?;
+            recording.events(Side::Inputs, &notices).next().transpose()?.is_some()
+        };
+        Ok(!has_looked_since && self.addresses.usual(ended)?.may_include(peer.ip()))
     }
 
     fn has_addresses(&mut self, service: usize) -> Result<bool, S::Error> {

@@ -118,6 +118,22 @@ impl Recorded {
         self.fates(&self.sinks_of(socket, Range::ALL))
     }
 
+    /// For an unfinished run that is known to have been over by `time`.
+    fn over_by(&self, service: usize, time: u64) -> Service {
+        let (recording, over_by) = (&self.0[service].1, Some(time));
+        let span = KnownSpan::of_recording(recording, Lifetime { over_by, ..Lifetime::default() });
+        let demand = Demand { direction: Direction::Sinks, times: Range::ALL, asked_at: u64::MAX };
+        demand.service(recording.id(), futures::executor::block_on(span).unwrap(), None)
+    }
+
+    /// Like `fates_of_sinks` for a socket of service 0, with only one `other` service.
+    fn fates_beside(&self, other: Service, socket: Socket) -> Vec<(usize, Fate, u64)> {
+        let front = Service::new(self.0[0].1.id(), Range::ALL);
+        let scope = Scope::new(Direction::Sinks, Policy::Data, Range::ALL, front, [other]).unwrap();
+        let query = scope.first_query(Query { sources: on(socket), ..Query::default() }).unwrap();
+        self.fates(&follow(self, &scope, query).unwrap())
+    }
+
     fn sinks_of(&self, socket: Socket, times: Range) -> Flow {
         let query = Query { sources: on(socket), ..Query::default() };
         self.follow(socket.service, Direction::Sinks, query, times)
@@ -467,17 +483,11 @@ fn a_run_that_serves_on_beside_its_successor_stays_in_doubt_at_its_own_addresses
     let client = pass_on(&mut system, 5000, b"card");
     let mut site = Recorded::new(system.guests());
     site.end_early(1, &saved);
-    let lifetime = Lifetime { over_by: Some(replaced_at), ..Lifetime::default() };
-    let span = futures::executor::block_on(KnownSpan::of_recording(&site.0[1].1, lifetime));
-    let demand = Demand { direction: Direction::Sinks, times: Range::ALL, asked_at: u64::MAX };
-    let front = Service::new(site.0[0].1.id(), Range::only(system.now()));
-    let back = demand.service(site.0[1].1.id(), span.unwrap(), None).superseded();
-    let scope = Scope::new(Direction::Sinks, Policy::Data, Range::ALL, front, [back]).unwrap();
+    let back = site.over_by(1, replaced_at).superseded();
     for (socket, fate) in
         [(client, Fate::Unsaved), (caller, Fate::Unsaved), (stranger, Fate::Unrecorded)]
     {
-        let query = scope.first_query(Query { sources: on(socket), ..Query::default() }).unwrap();
-        assert_eq!(site.fates(&follow(&site, &scope, query).unwrap()), [(0, fate, 4)]);
+        assert_eq!(site.fates_beside(back, socket), [(0, fate, 4)]);
     }
 }
 
@@ -493,4 +503,22 @@ fn a_flow_through_an_address_translator_crosses_or_is_not_complete() {
     open_bug("K9", "it ends at the translator", || {
         assert!(flow.recordings.len() == 2 || !flow.is_complete(), "it ends at the translator");
     });
+}
+
+#[test]
+fn a_client_that_was_accepted_after_a_run_ended_may_be_that_run_unless_another_came_between() {
+    let mut system = System::with_services(2);
+    system.accept(1, "192.0.2.9:4001");
+    let (saved, killed_at) = (system.guests().remove(1), system.now() + 1);
+    let [waiting, later] = [5000, 5001].map(|port| {
+        system.wait(60);
+        let socket = system.accept(0, &format!("10.0.0.2:{port}"));
+        system.receive(socket, b"card", Route::to(socket));
+        socket
+    });
+    let mut site = Recorded::new(system.guests());
+    site.end_early(1, &saved);
+    let back = site.over_by(1, killed_at);
+    assert_eq!(site.fates_beside(back, waiting), [(0, Fate::Unsaved, 4)]);
+    assert_eq!(site.fates_beside(back, later), [(0, Fate::Unrecorded, 4)]);
 }
