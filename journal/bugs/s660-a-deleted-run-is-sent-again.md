@@ -1,6 +1,6 @@
 # S660. A run that is deleted before its first acknowledgement is sent again
 
-**Open.** It breaks P48.
+**Mended since,** as [K7](0.2.0/k7-a-deleted-run-comes-back.md). It broke P48.
 
 **How it shows.** The cluster saves a spool's first length, and its reply is lost or the sender is killed. Somebody deletes the run. The sender, or the next recorder, then uploads it again.
 
