@@ -9,10 +9,10 @@
 **Fix.** A spool is empty only if it has the file `nothing-to-send`, which is there before the first save and during the removal. Each manifest is written twice. Once a run has ended, a bad chunk of checkpoints or of outputs is made again by a replay.
 Before any other, `Recording::sound_part` cuts the run: it writes a tail, replays to the cut for the state hash, and hashes the outputs. That length is sent, and the rest stays, so a chunk that is restored later still completes the run.
 
-A log of the lengths' prefixes in the spool would have been less code. But it does nothing for the spools of 0.2.0, nor for a pipe, whose earlier tails are gone.
+A log of the lengths' prefixes in the spool would have been less code. But it does nothing for the spools of 0.2.0, nor for a pipe, whose earlier tails are gone. It is kept only for a run whose start has expired. No replay can cut that, since a length's SHA-256 covers outputs that are gone.
 
 **Cost.** A spool writes and syncs each manifest twice. A spool of 0.2.0 that was killed before its first save now stays until somebody removes it.
 
-**Not mended.** A run whose start has expired is not cut, since a length's SHA-256 covers outputs that are gone. Its spool is kept whole, and the cluster keeps the lengths that it has. While a run goes on, nothing beyond a bad chunk is sent, since a replay would double the service's memory.
+**Not mended.** A spool of 0.2.0 whose run's start has expired is not cut, only kept. While a run goes on, nothing beyond a bad chunk is sent, since a replay would double the service's memory.
 
 **Test.** The spool's `damage.rs`, and `the_part_before_any_lost_chunk_replays_and_the_whole_run_continues_it`.

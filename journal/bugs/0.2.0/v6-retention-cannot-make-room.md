@@ -7,7 +7,7 @@
 **Cause.** The past expires only once a length without it has been saved, and that length was refused like any other. The sender also withdrew the cluster's advice after each refusal.
 
 **Fix.** The advice now stays for as long as heartbeats are answered. While a run has an old part, a length that moves its start passes the quota, and may use the store up to 89%. If all that is saved is old, one more length passes the quota too, since the start can move only to a saved key.
-The backlog may be far larger than that reserve. So the sender takes the first length that was refused, drops its old part, and sends that, with `makes_room` on its chunks.
+The backlog may be far larger than that reserve. So the sender takes the first length that was refused, drops its old part, and sends that, with `makes_room` on its chunks. At first it insisted on that length, which would have stopped all saves if a later one had been saved unheard (`a_run_goes_on_if_a_refused_length_is_saved_later_and_the_reply_is_lost`).
 
 Letting every run under retention use the reserve was rejected: it only moves the wall, and a recorder that ignores the advice would fill the store for others.
 

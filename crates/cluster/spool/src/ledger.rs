@@ -104,6 +104,10 @@ impl Ledger {
         self.is_serving || self.newest.is_some()
     }
 
+    pub(crate) fn has_unsent_length(&self) -> bool {
+        self.due.is_some()
+    }
+
     pub(crate) fn add_length(&mut self, save: Save) {
         self.newest = Some(Arc::new(save));
         self.due = self.newest.clone();

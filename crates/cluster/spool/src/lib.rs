@@ -7,6 +7,7 @@
 mod address;
 mod ledger;
 mod leftovers;
+mod lengths;
 mod mending;
 mod saves;
 mod sender;

@@ -1,6 +1,11 @@
 //! Making good the chunks that a folder or a spool has lost, as far as a replay can.
 
-use std::{collections::BTreeSet, fmt, path::Path, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    fmt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use contrail_machine::InstructionCount;
@@ -11,7 +16,7 @@ use contrail_recording::{
 use object_store::{Extensions, ObjectStore, ObjectStoreExt};
 use tokio::task::spawn_blocking;
 
-use crate::{ledger::Save, saves::Saves};
+use crate::{ledger::Save, lengths, saves::Saves};
 
 /// A spool's save with the chunks that are lost for good, which may be none.
 pub(crate) struct Mended {
@@ -97,8 +102,16 @@ pub(crate) async fn mend(
 
 impl Mended {
     /// `None` unless it adds to what the cluster has.
-    pub(crate) async fn sound_part(self) -> Result<Option<Manifest>, Error> {
-        let cut = move || self.recording.sound_part(&|hash| self.lost.contains(&hash), self.sent);
+    pub(crate) async fn sound_part(self, spool: PathBuf) -> Result<Option<Manifest>, Error> {
+        let Mended { recording, lost, sent } = self;
+        let cut = move || {
+            if recording.start().is_zero() {
+                return recording.sound_part(&|hash| lost.contains(&hash), sent);
+            }
+            let is_sound = |it: &Manifest| it.chunk_set().iter().all(|it| !lost.contains(&it.hash));
+            let longest = lengths::longest(&spool, recording.manifest(), is_sound);
+            Ok(longest.filter(|length| length.facts().instructions > sent))
+        };
         spawn_blocking(cut).await.expect("no replay panics")
     }
 }

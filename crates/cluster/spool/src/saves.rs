@@ -18,6 +18,7 @@ use tokio::{sync::Notify, task::spawn_blocking};
 use crate::{
     Error,
     ledger::{Ledger, Save},
+    lengths,
     spool::{EMPTY_NAME, SPARE_NAME},
 };
 
@@ -142,7 +143,7 @@ impl Intake {
     async fn write_manifest(&self, bytes: Bytes, part: Part) -> object_store::Result<()> {
         let Intake { saves, purpose } = self;
         let parse = move || Manifest::from_stored(bytes).map(|it| Save::new(part.save, it));
-        let save = spawn_blocking(parse).await?.expect("the recorder has checked its manifest");
+        let mut save = spawn_blocking(parse).await?.expect("the recorder has checked its manifest");
         if saves.ledger().is_needless(&save) {
             return Ok(());
         }
@@ -157,6 +158,15 @@ impl Intake {
         } else if !is_interim {
             // An interim save that is no longer than the manifest is never adopted.
             _ = saves.files.delete(&INTERIM_NAME.into()).await;
+        }
+        if !stays && !is_interim && !save.manifest.facts().start.is_zero() {
+            let (path, follows_unsent) = (saves.path.clone(), saves.ledger().has_unsent_length());
+            let note = move || {
+                // It is needed only if the disk loses a chunk too.
+                _ = lengths::note(&path, &save.manifest, follows_unsent);
+                save
+            };
+            save = spawn_blocking(note).await?;
         }
         let (chunks, path) = (save.chunks.clone(), saves.path.clone());
         let add = move |ledger: &mut Ledger| {

@@ -284,7 +284,7 @@ impl Sender {
             (outcome, _) => return outcome,
         };
         let mut saved = mended.sent;
-        if let Some(part) = mended.sound_part().await? {
+        if let Some(part) = mended.sound_part(self.spool.path().into()).await? {
             saved = part.facts().instructions;
             self.send(Arc::new(Save::new(save.number, part)), PartKind::Length).await?;
         }
@@ -317,7 +317,10 @@ impl Sender {
             }
         } else {
             self.spool.ledger().note_failure();
-            let is_full = matches!(&outcome, Err(Error::Client(error)) if error.code() == Some(ErrorCode::StoreFull));
+            let code = if let Err(Error::Client(error)) = &outcome { error.code() } else { None };
+            // The cluster may have saved a later length since, though its reply never came.
+            self.refused.take_if(|_| code == Some(ErrorCode::BadRecording));
+            let is_full = code == Some(ErrorCode::StoreFull);
             // A tail's chunks leave the spool with the next save.
             if is_full && save.manifest.prefix().is_some_and(|prefix| !prefix.has_tail()) {
                 self.refused.get_or_insert(save);

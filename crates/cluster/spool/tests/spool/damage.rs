@@ -1,5 +1,8 @@
 //! A spool or a folder whose disk has lost or damaged a file.
 
+use contrail_machine::InstructionCount;
+use contrail_recording::RetentionOrder;
+
 use super::{Step::*, *};
 
 const MESSAGES: u64 = 6;
@@ -104,4 +107,31 @@ fn a_spool_that_has_lost_both_manifests_is_kept() {
     }
     site.send_leftover().unwrap_err();
     assert_eq!(chunks_in(&site.path), chunks);
+}
+
+#[test]
+fn a_run_whose_start_has_expired_is_saved_up_to_its_last_sound_length() {
+    let mut site = Site::new();
+    let (keep_from, saved) = (InstructionCount(PER_MESSAGE), InstructionCount(u64::MAX));
+    site.spool().retention.set(Some(RetentionOrder {
+        keep_from,
+        saved,
+        key_period: Duration::ZERO,
+    }));
+    let lengths = Mutex::new(Vec::new());
+    let await_length = |outputs| {
+        eventually(|| manifest_in(&site.path).is_some_and(|it| it.facts().outputs == outputs));
+        lengths.lock().unwrap().push(manifest_in(&site.path).unwrap());
+    };
+    let steps = (1..=MESSAGES).flat_map(|count| [Message(9), then(move || await_length(count))]);
+    let saving = Saving { has_interim_saves: false, ..site.saving(true) };
+    Script::of(steps)
+        .record(site.spool().store(), &Options::checkpoint_every(PER_MESSAGE), saving)
+        .unwrap();
+    let [.., sound, damaged, _] = &lengths.into_inner().unwrap()[..] else { unreachable!() };
+    for chunk in damaged.chunks().iter().filter(|chunk| !sound.chunks().contains(chunk)) {
+        flip_a_bit(&site.path.join(chunk.name()));
+    }
+    site.send_leftover().unwrap_err();
+    assert!(!site.replay(sound.id()).start.is_zero() && Spool::is_at(&site.path));
 }

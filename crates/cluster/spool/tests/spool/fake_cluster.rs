@@ -32,6 +32,8 @@ pub(crate) struct Store {
     pub(crate) acknowledged: HashSet<ChunkHash>,
     pub(crate) uploads: usize,
     pub(crate) refuses_small_chunks: bool,
+    /// Once this is set there is room again, but each reply about this length is lost.
+    pub(crate) unanswered: Option<RecordingId>,
     /// It then takes only what makes room.
     pub(crate) is_full: bool,
     /// Whether it advises a key at each checkpoint, and to keep nothing old once it is full.
@@ -101,7 +103,7 @@ impl Store {
         self.chunks.get(&hash).filter(|bytes| hash.verify(bytes).is_ok()).cloned()
     }
 
-    fn grow(&mut self, manifest: &Arc<Manifest>) -> Reply<()> {
+    pub(crate) fn grow(&mut self, manifest: &Arc<Manifest>) -> Reply<()> {
         let old = self.newest.as_ref().map(|newest| newest.chunks()).unwrap_or_default();
         let mut added = manifest.chunks().into_iter().filter(|chunk| !old.contains(chunk));
         if !added.all(|chunk| self.chunks.contains_key(&chunk.hash)) {
@@ -109,7 +111,7 @@ impl Store {
         }
         if let Some(newest) = &self.newest
             && let (id, prefix) = newest.prefix_from(manifest.facts().start).unwrap()
-            && !manifest.continues_lists(id, &prefix)
+            && (id == manifest.id() || !manifest.continues_lists(id, &prefix))
         {
             return Err(ApiError::new(ErrorCode::BadRecording, "it is no continuation"));
         }
@@ -149,7 +151,7 @@ async fn put_chunk(
     bytes: Bytes,
 ) -> Reply<()> {
     let mut store = cluster.admit()?;
-    if store.is_full && options.makes_room.is_none() {
+    if store.is_full && store.unanswered.is_none() && options.makes_room.is_none() {
         return Err(ApiError::new(ErrorCode::StoreFull, "the store is full"));
     }
     if store.refuses_small_chunks && bytes.len() < crate::LARGE {
@@ -166,6 +168,9 @@ async fn put_manifest(
     bytes: Bytes,
 ) -> Reply {
     let (mut store, manifest) = (cluster.admit()?, Arc::new(Manifest::from_stored(bytes).unwrap()));
+    if store.unanswered == Some(manifest.id()) {
+        return Err(ApiError::new(ErrorCode::Internal, "the reply is lost"));
+    }
     if !store.manifests.contains_key(&manifest.id()) {
         store.grow(&manifest)?;
     }

@@ -123,8 +123,8 @@ fn an_idle_recorder_says_that_it_is_refused() {
     script.record(site.spool().store(), &rare_checkpoints(), site.saving(false)).unwrap();
 }
 
-#[test]
-fn a_full_store_gets_the_shortest_length_that_lets_the_past_expire() {
+/// A full store refuses the third length. Gives the outputs of the first that it takes with a later start.
+fn outputs_after_a_refusal(meanwhile: impl FnOnce(&Site)) -> u64 {
     let site = Site::new();
     site.cluster.store().has_retention = true;
     let (_sender, order) = (site.follow(), || site.spool().retention.order());
@@ -137,13 +137,35 @@ fn a_full_store_gets_the_shortest_length_that_lets_the_past_expire() {
     let is_refused = then(|| {
         site.warns_of("the store is full");
         eventually(|| order().is_some_and(|it| it.keep_from.0 > 0));
+        meanwhile(&site);
     });
     let has_made_room = then(|| eventually(|| !newest().start.is_zero()));
     let mut script = Script::of([is_advised, Message(1), Message(2), fill, Message(3), is_refused]);
     script.steps.extend([Message(4), has_made_room]);
     let saving = Saving { has_interim_saves: false, ..site.saving(true) };
     script.record(site.spool().store(), &Options::checkpoint_every(PER_MESSAGE), saving).unwrap();
-    assert_eq!(newest().outputs, 3);
+    let store = site.cluster.store();
+    let facts = store.manifests.values().map(|length| length.facts());
+    facts.filter(|it| !it.start.is_zero()).map(|it| it.outputs).min().unwrap()
+}
+
+#[test]
+fn a_full_store_gets_the_shortest_length_that_lets_the_past_expire() {
+    assert_eq!(outputs_after_a_refusal(|_| ()), 3);
+}
+
+#[test]
+fn a_run_goes_on_if_a_refused_length_is_saved_later_and_the_reply_is_lost() {
+    let save_unheard = |site: &Site| {
+        let (mut store, length) = (site.cluster.store(), manifest_in(&site.path).unwrap());
+        for chunk in length.chunks() {
+            let read = || fs::read(site.path.join(chunk.name())).unwrap().into();
+            store.chunks.entry(chunk.hash).or_insert_with(read);
+        }
+        store.unanswered = Some(length.id());
+        store.grow(&length.into()).unwrap();
+    };
+    assert_eq!(outputs_after_a_refusal(save_unheard), 4);
 }
 
 /// The recorder's own tests show that no manifest fills under such an order.
