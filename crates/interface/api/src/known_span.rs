@@ -18,6 +18,8 @@ pub const SAVES_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const SAVES_POLL_PERIOD: Duration = Duration::from_millis(500);
 /// A run that has been silent for longer is not waited for.
 const SAVING_PAUSE_NANOSECONDS_MAX: u64 = 30_000_000_000;
+/// A run may be older than its known start: clocks differ, and some recorders only give the time of their upload.
+const LATE_START_NANOSECONDS_MAX: u64 = 3_600_000_000_000;
 
 /// The span lies between the two parts that the recording may lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,7 +122,10 @@ impl KnownSpan {
         let over_by = over_by.filter(|&time| time > saved_until).unwrap_or(u64::MAX);
         KnownSpan {
             events: events.unwrap_or(Range::only(0)),
-            expired: lacks_start.then_some(Range { first: began, last: kept_from }),
+            expired: lacks_start.then_some(Range {
+                first: began.saturating_sub(LATE_START_NANOSECONDS_MAX),
+                last: kept_from,
+            }),
             unsaved: lacks_end.then_some(Range { first: saved_until, last: over_by }),
         }
     }

@@ -59,13 +59,16 @@ pub fn times_between(
     to: Option<Moment>,
     run: Range,
 ) -> Result<Range, MomentError> {
-    if [from, to].into_iter().flatten().any(|bound| bound.is_in_another_unit(run)) {
-        return Err(MomentError::OtherUnit);
-    }
+    let is_in_another_unit =
+        |bound: Option<Moment>| bound.is_some_and(|it| it.is_in_another_unit(run));
+    let units = [from, to].map(is_in_another_unit);
     let times = |bound: Option<Moment>| bound.map_or(Ok(Range::ALL), |bound| bound.in_run(run));
     let between = Range { first: times(from)?.first, last: times(to)?.last };
     match from.zip(to) {
-        Some((from, to)) if between.first > between.last => Err(MomentError::Backward { from, to }),
+        Some((from, to)) if between.first > between.last && units[0] == units[1] => {
+            Err(MomentError::Backward { from, to })
+        }
+        _ if units.contains(&true) => Err(MomentError::OtherUnit),
         _ => Ok(between),
     }
 }
