@@ -9,3 +9,5 @@ The letter gives the kind: **L** loses data, **W** is a wrong answer or a wrong 
 A review of `0bf8981` found L1 to L22, W1 to W14, Q1 to Q23, S1 to S17 and O1 to O4. From number 400 on, each file says who found its bug. Those in between say only how it showed.
 
 [What the fixes cost](costs.md) has timings against `0bf8981`, below overload and in it.
+
+The bugs of 0.2.0 have [a folder of their own](0.2.0/README.md), since their numbers repeat these.

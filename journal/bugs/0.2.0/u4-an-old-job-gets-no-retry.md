@@ -7,7 +7,8 @@
 **Cause.** One number, `transient_failures`, counted attempts, seconds, second tries and "prefer another node". A link's whole age was added to it, and 300 ended the job.
 
 **Fix.** `queries/setbacks.rs` keeps a clock for each error code. It runs from the first failure, and only while the job stands still or pauses. Five minutes end the job, under that code.
-An attempt that works for a minute shows that the cause had passed, and sets its clock back. So that a link which always fails at one place still ends, the seventh such attempt in a row ends it too.
+An attempt that works for a minute shows that the cause had passed, and sets its clock back. So that a link which always fails at one place still ends, the times add up after six such attempts in a row.
+At first the seventh ended the job by itself. The second reader objected that this gives `store_failed` without five minutes of outage. Outages with under a minute of work between them, and no new progress, still add up.
 Waiting for etcd, for memory or for an earlier attempt fails nothing.
 
 That deleted `is_slow`, `TRANSIENT_FAILURES_MAX`, `OWED_FAILURE_PAUSE` and the renaming of codes.

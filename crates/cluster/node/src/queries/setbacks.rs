@@ -14,6 +14,7 @@ const STANDSTILL_COUNTED_MAX: Duration = Duration::from_secs(60);
 /// If an attempt has worked for this long, the cause of the last had passed, and has come back.
 const RELAPSE_AFTER: Duration = Duration::from_secs(60);
 /// So many in a row, with no attempt getting further than the others, mean that the cause waits at one place of the job.
+/// Its times then add up.
 const RELAPSES_MAX: u32 = 6;
 pub(super) const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
@@ -29,7 +30,9 @@ struct Setback {
     cause: ErrorCode,
     failures: u32,
     relapses: u32,
+    /// Since the last relapse.
     lasted: Duration,
+    lasted_before: Duration,
 }
 
 /// How a failed attempt has spent its time.
@@ -59,7 +62,8 @@ impl Setbacks {
 
     pub(super) fn add(&mut self, cause: ErrorCode, effort: Effort) -> Verdict {
         if self.failures_by(cause) == 0 {
-            self.0.push(Setback { cause, failures: 0, relapses: 0, lasted: Duration::ZERO });
+            let (failures, relapses, lasted, lasted_before) = Default::default();
+            self.0.push(Setback { cause, failures, relapses, lasted, lasted_before });
         }
         self.0.iter_mut().find(|setback| setback.cause == cause).expect("it is listed").add(effort)
     }
@@ -69,11 +73,13 @@ impl Setback {
     fn add(&mut self, Effort { worked, stood_still }: Effort) -> Verdict {
         self.failures = self.failures.saturating_add(1);
         if worked >= RELAPSE_AFTER {
-            (self.relapses, self.lasted) = (self.relapses + 1, Duration::ZERO);
+            self.relapses += 1;
+            self.lasted_before += std::mem::take(&mut self.lasted);
         } else if self.failures > 1 {
             self.lasted += stood_still.min(STANDSTILL_COUNTED_MAX);
         }
-        let has_lasted = self.lasted >= CAUSE_LASTS_MAX || self.relapses > RELAPSES_MAX;
+        let before = if self.relapses > RELAPSES_MAX { self.lasted_before } else { Duration::ZERO };
+        let has_lasted = before + self.lasted >= CAUSE_LASTS_MAX;
         let pause = worked.max(self.lasted / PAUSE_DIVISOR).clamp(PAUSE_MIN, PAUSE_MAX);
         self.lasted += pause;
         Verdict { has_lasted, pause }
@@ -129,6 +135,12 @@ mod tests {
         let alone = endurance(&mut setbacks, StoreFailed, effort(0, 0));
         assert_eq!(setbacks.failures_by(Crashed), 0);
         assert_eq!(endurance(&mut setbacks, Crashed, effort(0, 0)), alone);
+    }
+
+    #[test]
+    fn many_brief_outages_end_no_long_job() {
+        let mut setbacks = Setbacks::default();
+        assert!((0..20).all(|_| !setbacks.add(StoreFailed, effort(600, 5)).has_lasted));
     }
 
     #[test]

@@ -1,0 +1,17 @@
+# The bugs of 0.2.0
+
+One file for each bug of `b8f591c0` that has been mended or attempted, and for each that a fix brought. [The known issues](../../../docs/known-issues.md) list those that are open.
+All finders are models. The letter says which:
+
+| letter | the tester of |
+|---|---|
+| G, W, D | the page; the commands, Python and HTTP; the clients and the recorder's host |
+| V, X, R | the recorder; real services and flows; the kit against Linux |
+| T, U, M | the engine; queries and followers; the leads of a review of the design |
+| Z, N | the bundled store and etcd; read errors |
+| Y, B | the operator's tools, twice |
+| A | the promises, under faults |
+| E, F, H | the fixes: of the recorder and the traffic; of queries and answers; of the store and access |
+| K | nobody: the project knew these already |
+
+See also [what the fixes cost](costs.md), [the tests that they changed](changed-tests.md), and [the check of the promises](promises-checked.md).
