@@ -10,6 +10,6 @@
 
 **Cost.** A piped run no longer waits out such a hang.
 
-**Not mended.** The start. A limit there would leave a service unrecorded for good after one slow sync. The right mend runs the guest first and makes the folder behind it, and there was no time for that.
+**Not mended.** The start. A limit there would leave a service unrecorded for good after one slow sync. The right mend runs the guest first and makes the folder behind it. That has not been tried.
 
 **Test.** `a_signal_closes_the_service_though_the_disk_hangs`, `a_hung_disk_does_not_hold_up_a_pipes_writer`. `a_service_starts_though_the_disk_hangs` is expected to fail.

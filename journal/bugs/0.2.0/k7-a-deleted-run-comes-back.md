@@ -1,6 +1,6 @@
 # K7 (S660). A deleted live run comes back
 
-**Found by** a test of the last round.
+**Found by** a test, before 0.2.0.
 
 **How it showed.** The cluster saved a run's first length, and the reply was lost. Somebody deleted the run, and the sender uploaded it again.
 

@@ -8,4 +8,6 @@
 
 **Fix.** A missed heartbeat makes the sender check the cluster, the user and the upload again, as after a failed save. So an idle recorder warns of an outage, a refusal or a deletion, and every ten minutes after that. One whose run was deleted prints no ID at its end.
 
+**Not mended.** The run still ages while its token is refused, since the cluster believes no heartbeat with such a token.
+
 **Test.** `an_idle_recorder_says_that_it_is_refused`.

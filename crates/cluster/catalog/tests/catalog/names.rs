@@ -136,3 +136,16 @@ fn a_start_is_corrected_by_as_much_as_the_recorders_clock_is_wrong() {
         assert!((now - 2 * HOUR..now - HOUR).contains(&started));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_store_alone_tells_a_deleted_claim_from_an_abandoned_upload() {
+    let (fixture, sample) = (Fixture::start().await, Sample::new(1));
+    let catalog = &fixture.catalog;
+    let (deleted, abandoned) = (sample.begin_run(catalog).await, sample.stage(catalog).await);
+    catalog.delete_named(sample.id, None, &user("ada")).await.unwrap();
+    catalog.clean(0).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    assert!(catalog.has_tombstone(abandoned).await.unwrap());
+    assert!(!catalog.is_deleted_claim(abandoned).await.unwrap());
+    assert!(catalog.is_deleted_claim(deleted).await.unwrap());
+}

@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use contrail_catalog::{Error, exists, pin, unpin};
+use contrail_catalog::{Catalog, Error, exists, pin, unpin};
 use contrail_etcd::{MEMBERS_PREFIX, Txn, TxnOp};
 use contrail_recording::ChunkHash;
-use contrail_settings::{SPACE_REPORTS_PREFIX, SpaceReport};
+use contrail_settings::{Durability, SPACE_REPORTS_PREFIX, SpaceReport};
 use contrail_store::is_full;
 use futures::TryStreamExt;
 use futures::future::maybe_done;
@@ -195,4 +195,16 @@ async fn a_large_upload_that_is_refused_halfway_gives_its_room_back() {
         assert!(began.elapsed() < Duration::from_secs(300), "its chunks stay");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_starts_while_reports_are_missing_admits_nothing_to_a_full_store() {
+    const SYMPTOM: &str = "a full store has taken an upload";
+    let fixture = Fixture::start().await;
+    report(&fixture, 86).await;
+    let lose = TxnOp::delete(format!("{SPACE_REPORTS_PREFIX}storage-0"), None);
+    fixture.etcd.txn(Txn::new().and_then([lose])).await.unwrap();
+    let new_node = Catalog::new(fixture.etcd.clone(), fixture.store.clone(), Durability::Vouched);
+    let outcome = Sample::new(1).claim(&new_node, "ada", "run").await;
+    contrail_testkit::open_bug("K48", SYMPTOM, || assert!(outcome.is_err(), "{SYMPTOM}"));
 }

@@ -135,3 +135,14 @@ fn a_run_whose_start_has_expired_is_saved_up_to_its_last_sound_length() {
     site.send_leftover().unwrap_err();
     assert!(!site.replay(sound.id()).start.is_zero() && Spool::is_at(&site.path));
 }
+
+#[test]
+fn a_run_that_goes_on_is_sent_up_to_a_damaged_chunk() {
+    const SYMPTOM: &str = "the cluster has nothing";
+    let (site, run) = leftover(true, false);
+    flip_a_bit(&site.path.join(run.manifest().checkpoint_chunks()[2].name()));
+    let _sender = site.follow();
+    site.warns_of("chunks/");
+    let is_sent = site.cluster.store().newest.is_some();
+    contrail_testkit::open_bug("M13", SYMPTOM, || assert!(is_sent, "{SYMPTOM}"));
+}
