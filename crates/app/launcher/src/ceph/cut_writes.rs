@@ -161,6 +161,13 @@ mod tests {
     }
 
     #[test]
+    fn the_cut_write_of_a_new_object_is_taken_back() {
+        contrail_testkit::open_bug("H4", "waits for an operator", || {
+            assert!(is_proven_with("/objects/0/have", json!("0'0")), "it waits for an operator");
+        });
+    }
+
+    #[test]
     fn no_write_is_taken_back_that_a_disk_may_only_have_failed_to_read() {
         for (place, value) in [
             ("/peer_info/0/last_complete", json!("20'9")),
