@@ -241,7 +241,7 @@ fn an_old_disk_whose_fellow_witnesses_die_as_it_joins_undoes_no_write() {
 /// are then killed, and the two disks that got it are spoiled.
 fn store_with_a_cut_write(spoil: fn(&TestCluster, &str, &Snapshot)) -> Store {
     // On a slow machine the write may not be cut at the right moment.
-    std::iter::repeat_with(|| try_to_cut_a_write(spoil)).flatten().next().unwrap()
+    (0..12).find_map(|_| try_to_cut_a_write(spoil)).expect("no write could be cut")
 }
 
 fn try_to_cut_a_write(spoil: fn(&TestCluster, &str, &Snapshot)) -> Option<Store> {

@@ -103,6 +103,8 @@ fn the_objects_of_two_lost_storage_hosts_are_copied_at_once_and_the_hosts_are_ta
         });
         assert!(seconds < 30, "{words}{seconds} seconds)");
     }
+    let given_up = |log: &str| log.matches("has been down for ").count();
+    assert_eq!(given_up(&store.logs_of_monitors()), given_up(&before) + 2);
     store.write(OBJECTS..2 * OBJECTS);
     store.start_and_fill(&DISKS);
     store.await_count("in", 5);
