@@ -8,4 +8,4 @@
 
 **The fix.** The kit first takes in what has come, for two more events at each timeout.
 
-**Tests.** `a_wait_does_not_time_out_if_its_bytes_had_come_behind_those_of_others`.
+**Tests.** `a_wait_does_not_time_out_if_its_event_had_come_behind_other_messages`.

@@ -10,4 +10,5 @@
 client's socket is also set to reset until the guest first serves it, which covers a kill. Doing that for every request would cost
 two system calls each, so after a kill a client that was answered before still sees a clean end.
 
-**Tests.** `a_client_that_was_never_accepted_is_reset_by_a_crash_or_a_kill`.
+**Tests.** `a_client_that_was_never_accepted_is_reset_by_a_crash_or_a_kill`. What is left:
+`a_client_whose_later_bytes_are_unread_is_reset_by_a_kill`.

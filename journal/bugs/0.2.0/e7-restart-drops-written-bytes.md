@@ -10,6 +10,8 @@ in the host's socket.
 **The fix.** The window opens only while a third of that socket's buffer is free, so a large buffer takes all of it. And the kit no
 longer resets a backend because a write to it was waiting. With a buffer under about 1.5 MB, as on a slow link, the recorder can
 still hold up to 512 KiB. A stop or a kill then loses those and the buffer, with a reset. An exact fix needs an answer to
-every write, which we did not try.
+every write, which we did not try. A client of a program's only thread can lose 4 MiB and one write in the same way, since that
+thread ignores the window so as not to stall other clients.
 
-**Tests.** `a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill`.
+**Tests.** `a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill`. What is left:
+`a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_stop`.

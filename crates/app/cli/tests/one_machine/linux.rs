@@ -27,11 +27,10 @@ fn threads_timers_signals_and_epoll_behave_as_on_linux() {
     assert!(printed.starts_with("all is well"), "{printed}");
     folder.ok("contrail replay rec");
     // The program asks the time in a loop for 20 ms, and so more often on a faster machine.
-    let facts = folder.json("contrail info rec --json");
-    let instructions = facts["instructions"].as_u64().unwrap();
-    let others = folder.json("contrail events rec --inputs --channel 0-4294967294 --all --json");
-    let inputs = others["events"].as_array().unwrap().len() as u64;
-    assert!(inputs < 300 + instructions / 100_000, "{inputs} in {instructions} instructions");
+    // Each of those readings is an input, and so is the end of each time slice.
+    let readings: u64 = printed.lines().nth(1).unwrap().parse().unwrap();
+    let inputs = folder.json("contrail info rec --json")["inputs"].as_u64().unwrap();
+    assert!(inputs < 300 + readings + readings / 16_000, "{inputs} for {readings} readings");
 }
 
 #[test]

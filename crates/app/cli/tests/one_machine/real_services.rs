@@ -4,6 +4,7 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::TcpListener,
     thread,
+    time::Instant,
 };
 
 use serde_json::Value;
@@ -46,6 +47,7 @@ fn redis_serves_its_benchmark_and_a_sum_is_traced_to_its_terms() {
     let told = folder.ok(forgetful);
     assert!(told.contains("ended by itself") && told.contains("No such file"), "{told}");
 
+    let began = Instant::now();
     let recorder = start(&folder, "--file redis.conf -- redis.conf");
     let place = format!("-h 127.0.0.1 -p {}", recorder.address.port());
     let ask = |command| folder.ok(&format!("redis-cli {place} {command}"));
@@ -64,6 +66,7 @@ fn redis_serves_its_benchmark_and_a_sum_is_traced_to_its_terms() {
     while client.line().unwrap() != ":7" {}
     assert!(ask("slowlog get 1").contains("slowly"));
     finish(recorder, &folder);
+    let seconds = began.elapsed().as_secs() as usize;
 
     assert!(!folder.path("depot.rdb").exists());
     assert_eq!(marked(&sources_of(&folder, "--contains :40711", "40711")), ["40000", "711"]);
@@ -72,6 +75,11 @@ fn redis_serves_its_benchmark_and_a_sum_is_traced_to_its_terms() {
         (marked(&name), &name[0]["channel_info"]["line"]),
         (vec!["depot".into()], &2.into())
     );
+
+    // Redis asks the time six times for each request, and its timers about 160 times a second.
+    let readings = folder.json("contrail events rec --inputs --channel 4294967295 --all --json");
+    let count = readings["events"].as_array().unwrap().len();
+    assert!(count < 7 * REQUESTS + 200 * seconds, "{count} in {seconds} s");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::{
     net::Shutdown,
 };
 
+use contrail_testkit::open_bug;
 use rustix::process::Signal;
 
 use super::{Program, Service, check, compare, reset};
@@ -220,6 +221,24 @@ fn a_client_that_was_never_accepted_is_reset_by_a_crash_or_a_kill() {
         };
         compare(source, peers, &["it waits", "connection reset"]);
     }
+}
+
+#[test]
+fn a_client_whose_later_bytes_are_unread_is_reset_by_a_kill() {
+    let source = r#"static void run(void) {
+        int client = next_client();
+        write(client, "!", 1);
+        report(await_events(client, POLLIN));
+        pause();
+    }"#;
+    let peers = |service: &mut Service| {
+        let client = service.client(b"unread");
+        service.hear(1);
+        service.signal(Signal::KILL);
+        service.read_to_end(&client);
+    };
+    let test = || _ = compare(source, peers, &["1", "connection reset"]);
+    open_bug("E6", "in the recorded build", test);
 }
 
 #[test]

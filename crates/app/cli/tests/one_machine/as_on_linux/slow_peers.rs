@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use contrail_testkit::open_bug;
 use rustix::process::Signal;
 
 use super::{PATIENCE, Program, Service, check};
@@ -70,6 +71,20 @@ fn a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill() {
             assert_eq!(service.seen[0], service.seen[1]);
         }
     }
+}
+
+#[test]
+fn a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_stop() {
+    let source =
+        "static void run(void) { report(write(next_client(), block, 16 << 20)), pause(); }";
+    let program = Program::build(source);
+    let mut service = program.recorded();
+    let client = service.client(b"");
+    service.hear(1);
+    service.stop();
+    service.read_to_end(&client);
+    let test = || assert_eq!(service.seen, ["16777216", "16777216 bytes, and a clean end"]);
+    open_bug("E7", "connection reset", test);
 }
 
 #[test]

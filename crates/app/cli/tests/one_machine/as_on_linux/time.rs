@@ -47,17 +47,18 @@ fn timeouts_and_readings_count_from_the_end_of_the_computing_before_them() {
 }
 
 #[test]
-fn a_wait_does_not_time_out_if_its_bytes_had_come_behind_those_of_others() {
+fn a_wait_does_not_time_out_if_its_event_had_come_behind_other_messages() {
     let source = r#"static void run(void) {
-        int first = next_client(), other = next_client();
+        int client = next_client();
         say("ready");
-        recv(first, block, 16384, MSG_WAITALL);
-        report(ppoll(&(struct pollfd){first, POLLIN}, 1, &(struct timespec){0, 1}, NULL));
+        read(client, block, 1);
+        report(ppoll(&(struct pollfd){client, POLLRDHUP}, 1, &(struct timespec){0, 1}, NULL));
     }"#;
     let peers = |service: &mut Service| {
-        let [mut first, mut other] = [(); 2].map(|()| service.client(b""));
+        let mut client = service.client(b"");
         service.hear(1);
-        service.while_paused(|| first.write_all(&[7; 20_000]).and(other.write_all(b"!"))).unwrap();
+        // That is two messages, and then the end.
+        service.while_paused(move || client.write_all(&[7; 20_000])).unwrap();
         service.hear(1);
     };
     check(source, peers, &["ready", "1"]);

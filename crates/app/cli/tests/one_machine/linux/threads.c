@@ -145,6 +145,7 @@ int main(void) {
     check_threads();
     check_epoll();
     check_signals();
-    for (int64_t began = now(); now() - began < 20 * MILLISECOND;) continue;
-    puts("all is well");
+    int readings = 0;
+    for (int64_t began = now(); now() - began < 20 * MILLISECOND;) readings++;
+    printf("all is well\n%d\n", readings);
 }
