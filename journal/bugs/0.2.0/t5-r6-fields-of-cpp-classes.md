@@ -12,3 +12,6 @@ Two statics of one name in one function are offered as `FILE:LINE:NAME`.
 **Left.** A virtual base's field is refused with the true reason, and shown as `...` in its object. Its offset is in the guest's memory, and places are found before the replay.
 
 **Tests.** `an_inherited_field_is_the_one_that_cpp_means_or_is_refused_with_the_reason`, `a_class_is_found_in_the_unit_of_its_constructor`.
+
+**F3.** The tester of this fix found more shapes. Bases of one name in two namespaces, a static member that hides a field, and a class's own name as a qualifier gave a wrong field. A field that hides a virtual base's, and `main.cc::total`, had become errors.
+All are mended. A `using` declaration in a class is still not heeded.

@@ -90,6 +90,7 @@ struct Candidate {
 
 /// Each is listed in the error.
 const CANDIDATES_MAX: usize = 8;
+const SOURCE_ENDINGS: [&str; 5] = [".c", ".cc", ".cpp", ".cxx", ".rs"];
 const FIELDS_LISTED_MAX: usize = 40;
 
 impl Global {
@@ -145,7 +146,9 @@ impl<'t> Path<'t> {
         // The colons of `deal.Buyer::id` end no qualifier, but that of `main.c:total` does.
         let ends_qualifier = |&(at, _): &(usize, &str)| {
             let is_double = text[..at].ends_with(':') || text[at + 1..].starts_with(':');
-            !(is_double && text[..at].contains(['.', '-']))
+            let is_file =
+                SOURCE_ENDINGS.iter().any(|it| text[..at].trim_end_matches(':').ends_with(it));
+            is_file || !(is_double && text[..at].contains(['.', '-']))
         };
         let (qualifier, rest) = match text.rmatch_indices(':').find(ends_qualifier) {
             Some((at, _)) => (Some(text[..at].trim_end_matches(':')), &text[at + 1..]),
@@ -252,7 +255,8 @@ impl Step<'_> {
     fn take<'a>(self, part: &Part<'a>) -> Result<Part<'a>, GlobalError> {
         match (self, part.dimensions.first()) {
             (Step::Field(name), _) if part.is_structure() => {
-                field_among(&part.members().ok_or(GlobalError::Unplaced)?, name)
+                let own = part.kind.name().and_then(|class| name.strip_prefix(&(class + "::")));
+                field_among(&part.members().ok_or(GlobalError::Unplaced)?, own.unwrap_or(name))
             }
             (Step::Element(_), Some(0)) => Err(GlobalError::Unplaced),
             (Step::Element(index), Some(&count)) if index >= count => {
@@ -269,13 +273,26 @@ fn field_among<'a>(members: &[Member<'a>], written: &str) -> Result<Part<'a>, Gl
     let is_meant = |member: &&Member<'_>| {
         let (mut words, mut bases) = (written.rsplit("::"), member.bases.iter().rev());
         member.full_name() == written
-            || words.next() == Some(&member.name) && words.all(|word| bases.any(|it| it == word))
+            || words.next() == Some(&member.name)
+                && words.all(|word| bases.any(|(_, it)| it == word))
     };
     let meant = Vec::from_iter(members.iter().filter(is_meant));
-    let visible = meant.iter().filter(|member| !meant.iter().any(|other| other.hides(member)));
+    let is_hidden = |member: &Member<'_>| {
+        (member.name == written && member.is_hidden_by_a_static())
+            || meant.iter().any(|other| other.hides(member))
+    };
+    // All ways to a virtual base lead to the same fields.
+    let class = |member: &Member<'_>| {
+        member.bases.last().filter(|_| member.is_virtual).map(|it| it.1.clone())
+    };
+    let hidden_classes =
+        Vec::from_iter(meant.iter().filter(|it| is_hidden(it)).filter_map(|it| class(it)));
+    let visible = meant
+        .iter()
+        .filter(|it| !is_hidden(it) && class(it).is_none_or(|it| !hidden_classes.contains(&it)));
     match &Vec::from_iter(visible)[..] {
         [] => {
-            let names = members.iter().take(FIELDS_LISTED_MAX).map(|member| member.name.clone());
+            let names = members.iter().take(FIELDS_LISTED_MAX).map(Member::full_name);
             Err(GlobalError::NoField(written.into(), names.collect()))
         }
         all if all.iter().all(|it| it.is_virtual) => Err(GlobalError::Virtual(written.into())),

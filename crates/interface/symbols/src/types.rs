@@ -23,7 +23,10 @@ pub(crate) struct Part<'a> {
 pub(crate) struct Member<'a> {
     pub(crate) name: String,
     /// The base classes through which it is inherited, the outermost first.
-    pub(crate) bases: Vec<String>,
+    /// Each has its number within the whole, since classes of two namespaces may share a name.
+    pub(crate) bases: Vec<(usize, String)>,
+    /// The names of the static members of the classes on that way.
+    statics: Rc<[String]>,
     /// One of those is virtual. Only the running program knows where that lies, so the part's offset is void.
     pub(crate) is_virtual: bool,
     pub(crate) part: Part<'a>,
@@ -39,6 +42,7 @@ pub struct Bits {
 
 /// How many anonymous members and base classes one type may hold, at any depth.
 const ANONYMOUS_MEMBERS_MAX: usize = 64;
+const STATICS_MAX: usize = 64;
 const POINTER_BYTES: u64 = 4;
 
 /// What lies in these `bytes` of what a variable points to, such as `road->seconds`.
@@ -78,6 +82,11 @@ pub(crate) fn is_pointer(kind: &Entry<'_>) -> bool {
     )
 }
 
+fn is_static(entry: &Entry<'_>) -> bool {
+    matches!(entry.tag(), dw::DW_TAG_member | dw::DW_TAG_variable)
+        && entry.raw.has_attr(dw::DW_AT_declaration)
+}
+
 fn is_virtual_base(entry: &Entry<'_>) -> bool {
     entry.tag() == dw::DW_TAG_inheritance && entry.raw.has_attr(dw::DW_AT_virtuality)
 }
@@ -85,7 +94,11 @@ fn is_virtual_base(entry: &Entry<'_>) -> bool {
 impl Member<'_> {
     /// Such as `Buyer::id`.
     pub(crate) fn full_name(&self) -> String {
-        self.bases.iter().rfold(self.name.clone(), |name, base| format!("{base}::{name}"))
+        self.bases.iter().rfold(self.name.clone(), |name, (_, base)| format!("{base}::{name}"))
+    }
+
+    pub(crate) fn is_hidden_by_a_static(&self) -> bool {
+        self.statics.contains(&self.name)
     }
 
     /// A class's own member hides those of its bases that have the same name.
@@ -148,28 +161,34 @@ impl<'a> Part<'a> {
     /// is no structure, or its members are too many.
     pub(crate) fn members(&self) -> Option<Vec<Member<'a>>> {
         // The entries still to look at, the next one last, each with the structure that has it.
-        let children_of = |holder: Member<'a>| {
+        let children_of = |mut holder: Member<'a>| {
             let children = holder.part.is_structure().then(|| holder.part.kind.children())??;
+            let statics = children.iter().filter(|it| is_static(it)).filter_map(Entry::name);
+            holder.statics =
+                holder.statics.iter().cloned().chain(statics).take(STATICS_MAX).collect();
             let holder = Rc::new(holder);
             Some(Vec::from_iter(children.into_iter().rev().map(|child| (holder.clone(), child))))
         };
-        let (name, bases, is_virtual) = Default::default();
-        let mut pending = children_of(Member { name, bases, is_virtual, part: self.clone() })?;
+        let (name, bases, statics, is_virtual) = Default::default();
+        let mut pending =
+            children_of(Member { name, bases, statics, is_virtual, part: self.clone() })?;
         let (mut members, mut anonymous) = (Vec::new(), 0);
         while let Some((holder, entry)) = pending.pop() {
             let Some(part) = Part::of_member(&entry, holder.part.offset) else { continue };
             let (mut bases, is_virtual) =
                 (holder.bases.clone(), holder.is_virtual || is_virtual_base(&entry));
+            let statics = holder.statics.clone();
             match entry.name() {
-                Some(name) => members.push(Member { name, bases, is_virtual, part }),
+                Some(name) => members.push(Member { name, bases, statics, is_virtual, part }),
                 None if !part.is_structure() => {}
                 None if anonymous == ANONYMOUS_MEMBERS_MAX => return None,
                 None => {
                     anonymous += 1;
                     let is_base = entry.tag() == dw::DW_TAG_inheritance;
-                    bases.extend(is_base.then(|| part.kind.name().unwrap_or_default()));
+                    bases
+                        .extend(is_base.then(|| (anonymous, part.kind.name().unwrap_or_default())));
                     let name = String::new();
-                    pending.extend(children_of(Member { name, bases, is_virtual, part })?);
+                    pending.extend(children_of(Member { name, bases, statics, is_virtual, part })?);
                 }
             }
         }
@@ -226,8 +245,7 @@ impl<'a> Part<'a> {
 
     /// `None` unless `entry` is a member or a base class.
     fn of_member(entry: &Entry<'a>, base: u64) -> Option<Part<'a>> {
-        let is_static = entry.raw.has_attr(dw::DW_AT_declaration);
-        if is_static || !matches!(entry.tag(), dw::DW_TAG_member | dw::DW_TAG_inheritance) {
+        if is_static(entry) || !matches!(entry.tag(), dw::DW_TAG_member | dw::DW_TAG_inheritance) {
             return None;
         }
         let offset = match entry.raw.attr_value(dw::DW_AT_data_member_location) {

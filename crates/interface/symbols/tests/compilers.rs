@@ -212,6 +212,9 @@ fn an_inherited_field_is_the_one_that_cpp_means_or_is_refused_with_the_reason() 
             assert_eq!(initial_value(&elf, name).1.unwrap(), value, "{name}");
         }
         assert_eq!(Global::find(&elf, "shop.name"), Err(GlobalError::Virtual("name".into())));
+        assert_eq!(initial_value(&elf, "classes.cpp::chain.name").1.unwrap(), "0");
+        assert!(matches!(Global::find(&elf, "agent.id"), Err(GlobalError::NoField(..))));
+        assert!(matches!(Global::find(&elf, "merger.id"), Err(GlobalError::AmbiguousField(_))));
         assert!(initial_value(&elf, "shop").1.unwrap().contains("name = ..."));
     }
 }

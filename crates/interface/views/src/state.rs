@@ -15,11 +15,14 @@ use crate::requests::{MESSAGE_CHANNELS, last_before};
 const VARIABLE_BYTES_SHOWN_MAX: usize = 64;
 /// The one call whose buffer has a fixed length.
 const CLOCK_CALL: u32 = 3;
+const RECV_CALL: u32 = 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum VariableError {
     #[error(transparent)]
     Name(#[from] GlobalError),
+    #[error("the run is not saved up to that time: its saved part ends while the guest computes")]
+    Unsaved,
     #[error(transparent)]
     Recording(#[from] Error),
 }
@@ -87,6 +90,14 @@ pub fn variable(
     let global = Global::find(recording.elf(), name)?;
     let moment = moment_of(recording, time.unwrap_or(Time(u64::MAX)))?;
     let replay = replay_to(recording, moment)?;
+    let cpu = &replay.machine().cpu;
+    let is_waiting = cpu.registers[Register::A7.index()] == RECV_CALL
+        && recording.program().instruction_at(cpu.pc).is_some_and(|next| next.op == Op::Ecall);
+    let is_cut_here =
+        moment == recording.facts().instructions && recording.end() == End::Fault(Fault::CutShort);
+    if time.is_some() && is_cut_here && !is_waiting {
+        return Err(VariableError::Unsaved);
+    }
     let bytes = replay.machine().memory.read(global.address, global.size);
     let bytes = bytes.expect("a global lies within memory");
     let bit_field = |bits: Bits| BitField {

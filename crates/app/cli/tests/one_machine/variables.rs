@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use contrail_machine::{Channel, InstructionCount, Time};
 use contrail_recording::{
-    Message, Options, RetentionOrder, Saving, TrafficReader, TrafficWriter, create_folder,
-    record_and_save,
+    Message, Messages, Options, RetentionOrder, Saving, TrafficReader, TrafficWriter,
+    create_folder, record_and_save,
 };
 
 use crate::questions::{RECORD, built};
@@ -54,4 +54,21 @@ fn a_variable_has_no_value_at_a_time_that_has_expired_or_is_not_saved() {
     folder.fails("contrail events rec --inputs 1", 2, &["input 1 has expired"]);
     let found = folder.json("contrail events rec --contains absent --json");
     assert!(found["kept_from"].is_object() && found["expired_before"].is_string(), "{found}");
+}
+
+#[test]
+fn a_variable_has_no_value_at_a_time_whose_work_is_saved_only_in_part() {
+    let source = "#include <contrail.h>\nvolatile int state; \
+                  int main(void) { char byte; contrail_recv(&byte, 1); for (;;) state++; }";
+    let folder = built(source, &[]);
+    let (store, elf) = (create_folder(&folder.path("rec")), std::fs::read(folder.path("shop.elf")));
+    let message = Message { time: Time(7), channel: Channel(100), bytes: vec![0] };
+    let (mut traffic, options) = (Messages::new([message]), Options::checkpoint_every(10_000_000));
+    let until_saved = &mut |_| match folder.path("rec/manifest").exists() {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    };
+    let saving = Saving::continuous(Box::new(|_| {}));
+    _ = record_and_save(store.unwrap(), &elf.unwrap(), &mut traffic, &options, until_saved, saving);
+    folder.fails("contrail sources rec --variable state --at 7", 2, &["while the guest computes"]);
 }

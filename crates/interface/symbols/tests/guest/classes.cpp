@@ -8,10 +8,19 @@ struct Deal : Buyer, Seller { int rank = 4; } deal;
 struct Named { int name; };
 struct Shop : virtual Named { int stock; } shop;
 
+struct Branded : virtual Named { short name; };
+struct Chain : Branded, Shop {} chain;
+
+struct Agent : Seller { static int id; } agent;
+int Agent::id;
+
+namespace old { struct Buyer : ::Seller {}; }
+struct Merger : Buyer, old::Buyer {} merger;
+
 Till till;
 
 extern "C" void _start()
 {
-    static void *const all[] = {&deal, &shop, &till};
+    static void *const all[] = {&deal, &shop, &till, &chain, &agent, &merger};
     __asm__ volatile("ecall" : : "r"(all) : "memory");
 }
