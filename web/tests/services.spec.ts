@@ -1,6 +1,6 @@
 // Questions about several recordings: a flow across them, and a search of them all.
 
-import { readFile } from "node:fs/promises";
+import { mkdtemp, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
 import { test as base, button, message, record, region, search, signIn } from "./harness";
@@ -23,9 +23,10 @@ const RELAYS: Record<string, [number, string][]> = {
 
 const test = base.extend<{ url: string }>({
   url: async ({ folder, cluster }, use) => {
+    const own = await mkdtemp(join(folder, "relays-"));
     for (const [name, texts] of Object.entries(RELAYS)) {
       const messages = texts.map(([channel, text], index) => message(index, channel, text));
-      await cluster.contrail("upload", await record(join(folder, name), "tests/relay.c", messages));
+      await cluster.contrail("upload", await record(join(own, name), "tests/relay.c", messages));
     }
     await use(cluster.urls[0] ?? "");
     for (const name of Object.keys(RELAYS)) await cluster.contrail("recordings", "delete", name);

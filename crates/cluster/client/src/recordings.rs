@@ -19,7 +19,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use reqwest::Response;
-use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Client, Error, Method};
@@ -47,8 +46,6 @@ pub type TransferProgress<'a> = &'a (dyn Fn(u64, u64) + Sync);
 struct Remote {
     lanes: Vec<Client>,
     turn: AtomicUsize,
-    /// A node refuses reads beyond its user's share, and a read that waits here uses up no patience.
-    reads: Semaphore,
     role: Role,
     /// Lasts as long as a recorder may write.
     heartbeat: Option<AbortOnDropHandle<()>>,
@@ -369,7 +366,7 @@ impl Destination {
 impl Remote {
     fn new(client: &Client, role: Role, heartbeat: Option<AbortOnDropHandle<()>>) -> Remote {
         let lanes = (0..LANES).map(|lane| client.spread(lane)).collect();
-        Remote { lanes, turn: AtomicUsize::new(0), reads: Semaphore::new(LANES), role, heartbeat }
+        Remote { lanes, turn: AtomicUsize::new(0), role, heartbeat }
     }
 
     fn lane(&self) -> &Client {
@@ -440,7 +437,7 @@ impl WholeObjects for Remote {
                 saved.ok_or_else(|| not_found("it is not saved yet".into()))?.id
             }
         };
-        let (route, _turn) = (format!("/v1/recordings/{id}/{path}"), self.reads.acquire().await);
+        let route = format!("/v1/recordings/{id}/{path}");
         let bytes = self.lane().exchange(|node| node.bulk(Method::GET, &route), Response::bytes);
         bytes.await.map_err(|error| match error.code() {
             Some(ErrorCode::UnknownRecording) => {

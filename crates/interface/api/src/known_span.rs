@@ -18,6 +18,7 @@ pub const SAVES_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const SAVES_POLL_PERIOD: Duration = Duration::from_millis(500);
 /// A run that has been silent for longer is not waited for.
 const SAVING_PAUSE_NANOSECONDS_MAX: u64 = 30_000_000_000;
+const OVERLAP_NANOSECONDS_MAX: u64 = 3_600_000_000_000;
 /// A run may be older than its known start: clocks differ, and some recorders only give the time of their upload.
 const LATE_START_NANOSECONDS_MAX: u64 = 3_600_000_000_000;
 
@@ -30,6 +31,9 @@ pub struct KnownSpan {
     pub expired: Option<Range>,
     /// When it may have had events that are not saved. That has no end unless the run is known to be over.
     pub unsaved: Option<Range>,
+    /// The hour after that, if it ends only because a later run took the name. The two may serve side by
+    /// side, as in a rolling deployment.
+    pub replaced: Option<Range>,
 }
 
 /// What is known of a run beyond its recording, in nanoseconds since 1970.
@@ -73,18 +77,23 @@ impl KnownSpan {
         let events = claim.first_time.zip(claim.last_time);
         let events = events.map(|(Big(first), Big(last))| Range { first, last });
         let lacks = [claim.facts.kept_from.is_some(), claim.is_unfinished()];
-        KnownSpan::new(events, lacks, claim.lifetime(all))
+        let span = KnownSpan::new(events, lacks, claim.lifetime(all));
+        let replaced_at = span.unsaved.map(|times| times.last).filter(|&time| time < u64::MAX);
+        let replaced = replaced_at
+            .map(|first| Range { first, last: first.saturating_add(OVERLAP_NANOSECONDS_MAX) });
+        KnownSpan { replaced, ..span }
     }
 
     /// For a run of these `times` that has saved nothing.
     pub fn of_newcomer(times: Range) -> KnownSpan {
-        KnownSpan { events: Range::only(0), expired: None, unsaved: Some(times) }
+        KnownSpan { events: Range::only(0), expired: None, unsaved: Some(times), replaced: None }
     }
 
     pub fn gaps_in(&self, times: Range) -> Gaps {
         // The span includes the times of its own first event and last.
         let expired = self.expired.filter(|it| it.overlaps(times) && times.first < it.last);
-        let unsaved = self.unsaved.filter(|it| it.overlaps(times) && times.last > it.first);
+        let unsaved = self.unsaved.map(|it| Range { last: self.replaced.unwrap_or(it).last, ..it });
+        let unsaved = unsaved.filter(|it| it.overlaps(times) && times.last > it.first);
         Gaps {
             expired_before: expired.map(|it| Big(it.last)),
             unsaved_after: unsaved.map(|it| Big(it.first)),
@@ -127,6 +136,7 @@ impl KnownSpan {
                 last: kept_from,
             }),
             unsaved: lacks_end.then_some(Range { first: saved_until, last: over_by }),
+            replaced: None,
         }
     }
 }
@@ -208,6 +218,7 @@ mod tests {
         assert_eq!(gaps(vec![silent.clone()]), told);
         assert_eq!(gaps(vec![SavedRecording { saved_until: None, ..silent.clone() }]), told);
         assert_eq!(gaps(vec![silent.clone(), run("shop", 51, 60)]), told);
-        assert_eq!(gaps(vec![silent, run("shop", 49, 60)]), [""; 0]);
+        assert_eq!(gaps(vec![silent.clone(), run("shop", 49, 60)]), told);
+        assert_eq!(gaps(vec![silent, run("shop", 48, 60)]), [""; 0]);
     }
 }

@@ -55,6 +55,6 @@ pub use spec::Spec;
 pub use tokens::{IssuedToken, NewToken, RevokedToken, Token, TokenList, is_same_user};
 pub use views::{
     AnswerPage, AnswerPageRequest, Cell, EventPage, EventSearch, EventSide, Excerpt,
-    ExcerptRequest, Lane, ManyEventsPage, ManyEventsSearch, Panel, Picture, PictureRequest,
-    Stretch, Tie, Timeline, TimelineRequest, Window, WindowRequest,
+    ExcerptRequest, Lane, ManyEventsPage, ManyEventsSearch, Panel, Passage, Picture,
+    PictureRequest, Stretch, Tie, Timeline, TimelineRequest, Window, WindowRequest,
 };

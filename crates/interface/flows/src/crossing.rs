@@ -238,8 +238,8 @@ impl<'a, S: Site> Crossings<'a, S> {
         let Some(over_by) = over_by.filter(|&time| !dialled && time < opening.time.0) else {
             return Ok(false);
         };
-        let first =
-            if peer.ip() == local.ip() { over_by } else { with_skew(Range::only(over_by)).last };
+        let is_one_host = peer.ip() == local.ip() || peer.ip().is_loopback();
+        let first = if is_one_host { over_by } else { with_skew(Range::only(over_by)).last };
         // A service accepts its clients whenever it takes notices.
         let time = Range { first, last: opening.time.0.saturating_sub(ACCEPTING_NANOSECONDS_MAX) };
         let term =

@@ -63,18 +63,14 @@ impl Service {
         Service { recording, times, can_grow, unsaved, silent, replaced, expired, gaps }
     }
 
-    /// For a run whose name a later one has taken. It has probably been stopped, but nothing proves that.
+    /// For a run whose name a later one has taken. If it was heard from after that, nothing shows when it
+    /// ended, but it has probably been stopped since.
     pub fn superseded(self) -> Service {
-        let Some(unsaved) = self.unsaved else { return self };
-        match self.silent.unwrap_or(unsaved).last {
-            // It was heard from after the later one had begun.
-            last @ u64::MAX => {
-                Service { unsaved: None, silent: Some(Range { last, ..unsaved }), ..self }
+        match self.unsaved.filter(|_| self.replaced.is_none()) {
+            Some(unsaved) => {
+                Service { unsaved: None, silent: Some(Range { last: u64::MAX, ..unsaved }), ..self }
             }
-            first => {
-                let last = first.saturating_add(OUTAGE_MAX);
-                Service { replaced: Some(Range { first, last }), ..self }
-            }
+            None => self,
         }
     }
 
@@ -108,7 +104,7 @@ impl Demand {
         if let Some(Range { first: saved_until, last: end }) = span.unsaved {
             let first = saved_until.saturating_sub(doubt(span, earlier));
             let given_up = saved_until.saturating_add(OUTAGE_MAX);
-            service.can_grow = true;
+            (service.can_grow, service.replaced) = (true, span.replaced);
             service.unsaved = Some(Range { first, last: end.min(given_up) });
             service.silent = (end > given_up).then_some(Range { first: given_up, last: end });
             let has_caught_up = has_saved_since(span, earlier) && saved_until >= self.asked_at;

@@ -483,7 +483,10 @@ fn a_run_that_serves_on_beside_its_successor_stays_in_doubt_at_its_own_addresses
     let client = pass_on(&mut system, 5000, b"card");
     let mut site = Recorded::new(system.guests());
     site.end_early(1, &saved);
-    let back = site.over_by(1, replaced_at).superseded();
+    let back = Service {
+        replaced: Some(Range { first: replaced_at, last: u64::MAX }),
+        ..site.over_by(1, replaced_at)
+    };
     for (socket, fate) in
         [(client, Fate::Unsaved), (caller, Fate::Unsaved), (stranger, Fate::Unrecorded)]
     {
