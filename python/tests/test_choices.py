@@ -158,3 +158,15 @@ def test_a_search_warns_that_its_runs_start_has_expired(serve: Serve) -> None:
     node = serve(lambda _: (200, {"recordings": listed}))
     with pytest.warns(UserWarning, match="shop: The run's start has expired"):
         contrail.Client([node], "token").recording("shop").search("key")
+
+
+@pytest.mark.parametrize("variable", ["http_proxy", "all_proxy"])
+def test_no_proxy_gets_a_token_in_the_clear(
+    serve: Serve, monkeypatch: pytest.MonkeyPatch, variable: str
+) -> None:
+    for name in ("http_proxy", "all_proxy", "no_proxy"):
+        monkeypatch.delenv(name, raising=False)
+        monkeypatch.delenv(name.upper(), raising=False)
+    monkeypatch.setenv(variable, serve(lambda _: (200, {"recordings": [claim("a", "x", "proxy")]})))
+    node = serve(lambda _: (200, {"recordings": []}))
+    assert contrail.Client([node], "token").recordings() == []

@@ -95,6 +95,8 @@ class Transport:
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"},
             verify=ssl.create_default_context(cadata=ca_certificate),
+            # A proxy would see the token of a plain request, and cannot reach `contrail ui`.
+            trust_env=all(node.lower().startswith("https://") for node in self._nodes),
             # A health check must not wait for a connection behind the requests that it watches.
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
         )
