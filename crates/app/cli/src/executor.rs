@@ -1,6 +1,12 @@
 //! This program is also its own executor, when it is started with a hidden argument and its edition.
 
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
+use std::sync::LazyLock;
 
 use anyhow::bail;
 use contrail_engine::{EDITION, Launcher};
@@ -8,6 +14,14 @@ use contrail_engine::{EDITION, Launcher};
 const ARGUMENT: &str = "--as-executor";
 /// Follows the edition, in place of `CONTRAIL_INTERPRET`: an executor has no environment.
 const INTERPRET: &str = "--interpret";
+/// In a bundle, the running file is this dynamic loader, which was given the program.
+const LOADER: &str = "lib/loaders/contrail";
+
+/// The program of a bundle. It is opened at the start, since an upgrade may replace it under its name.
+static BUNDLED_PROGRAM: LazyLock<Option<File>> = LazyLock::new(|| {
+    let is_loaded = std::env::current_exe().ok()?.ends_with(LOADER);
+    File::open(bundle().filter(|_| is_loaded)?.join("libexec/contrail")).ok()
+});
 
 /// Returns false at once, unless the process was started as an executor.
 pub(crate) fn serve_if_asked() -> bool {
@@ -15,7 +29,9 @@ pub(crate) fn serve_if_asked() -> bool {
     let is_asked = arguments.next().is_some_and(|argument| argument == ARGUMENT);
     if is_asked {
         let is_same = arguments.next().is_some_and(|edition| edition == EDITION);
-        assert!(is_same, "the program has been replaced by another edition, so restart the node");
+        if !is_same {
+            become_previous_release();
+        }
         if arguments.next().is_some_and(|argument| argument == INTERPRET) {
             contrail_engine::turn_native_code_off();
         }
@@ -24,7 +40,18 @@ pub(crate) fn serve_if_asked() -> bool {
                 .concat();
         contrail_engine::serve_with(contrail_executor::enter(), &inspectors);
     }
+    LazyLock::force(&BUNDLED_PROGRAM);
     is_asked
+}
+
+/// Nodes up to 0.2.0 start their executors by name. `deploy/debian/preinst` keeps their bundle for that.
+fn become_previous_release() -> ! {
+    if let Some(mut previous) = bundle().map(OsString::from) {
+        previous.push("-previous/bin/contrail");
+        // It returns only if there is no such bundle.
+        _ = Command::new(previous).args(std::env::args_os().skip(1)).exec();
+    }
+    panic!("the program has been replaced by another edition, so restart the node");
 }
 
 /// Fails if this machine cannot confine an executor.
@@ -38,15 +65,21 @@ pub(crate) fn launcher() -> anyhow::Result<Launcher> {
     }
     let interpret = contrail_engine::is_native_code_off().then_some(INTERPRET);
     let arguments = [ARGUMENT, EDITION].into_iter().chain(interpret);
-    Ok(match start_script() {
-        Some(program) => {
-            Launcher::Process { program, arguments: arguments.map(Into::into).collect() }
-        }
-        None => Launcher::this_program(arguments),
-    })
+    let Some((bundle, program)) = bundle().zip(BUNDLED_PROGRAM.as_ref()) else {
+        return Ok(Launcher::this_program(arguments));
+    };
+    let program = format!("/proc/{}/fd/{}", std::process::id(), program.as_raw_fd());
+    let for_loader: [OsString; 3] =
+        ["--library-path".into(), bundle.join("lib").into(), program.into()];
+    let arguments = for_loader.into_iter().chain(arguments.map(Into::into)).collect();
+    Ok(Launcher::Process { program: bundle.join(LOADER), arguments })
 }
 
-/// What starts this program, if it is in a bundle. The running file is then the dynamic loader.
+/// What starts this program, if it is in a bundle.
 pub(crate) fn start_script() -> Option<PathBuf> {
-    std::env::var_os("CONTRAIL_BUNDLE").map(|bundle| PathBuf::from(bundle).join("bin/contrail"))
+    bundle().map(|bundle| bundle.join("bin/contrail"))
+}
+
+fn bundle() -> Option<PathBuf> {
+    std::env::var_os("CONTRAIL_BUNDLE").map(PathBuf::from)
 }

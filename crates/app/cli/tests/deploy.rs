@@ -31,3 +31,38 @@ fn a_script_that_replaces_its_output_deletes_nobody_elses_files() {
         assert!(String::from_utf8_lossy(&output.stderr).contains("move it away"), "{script}");
     }
 }
+
+#[test]
+fn a_bundled_program_starts_executors_after_an_upgrade_has_replaced_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = r#"
+        mkdir -p bundle/lib/loaders bundle/libexec
+        cp "$(ldd "$1" | grep -o '/[^ ]*ld-linux[^ ]*')" bundle/lib/loaders/contrail
+        ln -s "$1" bundle/libexec/contrail
+        "$1" generate routing --instructions 1e6 --out run
+        mkfifo spec
+        CONTRAIL_BUNDLE=$PWD/bundle bundle/lib/loaders/contrail bundle/libexec/contrail query run --spec spec &
+        exec 3>spec
+        ln -sf /bin/false bundle/libexec/contrail
+        echo '{"grain": "event"}' >&3
+        exec 3>&-
+        wait $!
+    "#;
+    let mut shell = Command::new("bash");
+    shell.args(["-ec", script, "-", env!("CARGO_BIN_EXE_contrail")]).current_dir(&folder);
+    let output = shell.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn an_executor_of_another_edition_is_left_to_the_previous_bundle() {
+    let folder = tempfile::tempdir().unwrap();
+    let previous = folder.path().join("contrail-previous/bin");
+    std::fs::create_dir_all(&previous).unwrap();
+    std::os::unix::fs::symlink("/bin/echo", previous.join("contrail")).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_contrail"))
+        .args(["--as-executor", "older"])
+        .env("CONTRAIL_BUNDLE", folder.path().join("contrail"))
+        .output();
+    assert_eq!(output.unwrap().stdout, b"--as-executor older\n");
+}
