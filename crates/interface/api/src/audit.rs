@@ -43,7 +43,7 @@ pub struct AuditFilter {
     #[param(value_type = Option<String>)]
     pub since_unix_milliseconds: Option<Big>,
     pub user: Option<String>,
-    /// Unless it has been deleted, this stands for every length of its run.
+    /// It stands for every length of its run. One that is deleted or has expired needs its whole ID.
     pub recording: Option<String>,
     /// Separated by commas. An entry fits if it has one of these, or the `recording`.
     pub claims: Option<String>,

@@ -1,8 +1,6 @@
 //! `contrail audit`
 
-use std::collections::BTreeSet;
-
-use contrail_api::{AuditEntry, AuditFilter, ErrorCode};
+use contrail_api::{AuditEntry, AuditFilter};
 use contrail_client::Client;
 use contrail_machine::Time;
 use contrail_recording::RecordingId;
@@ -32,35 +30,16 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { since, user, mut recording, json, cluster } = arguments;
     let client = cluster.client()?;
-    let mut claims = None;
-    if let Some(name) = &mut recording {
-        match name.parse() {
-            Ok(id) => claims = former_claims(&client, id).await?,
-            Err(_) => *name = cluster::find_recording(&client, name).await?.to_string(),
-        }
+    if let Some(name) = recording.as_mut().filter(|name| name.parse::<RecordingId>().is_err()) {
+        *name = cluster::find_recording(&client, name).await?.to_string();
     }
     let since_unix_milliseconds = since.map(|time| (time.0 / NANOSECONDS_PER_MILLISECOND).into());
-    let filter = AuditFilter { since_unix_milliseconds, user, recording, claims, after: None };
+    let filter =
+        AuditFilter { since_unix_milliseconds, user, recording, claims: None, after: None };
     for_each_entry(&client, filter, |entry| {
         output::line(if json { serde_json::to_string(&entry)? } else { describe(&entry) })
     })
     .await
-}
-
-/// The claims that held a recording which has been deleted. Only the log itself still knows them.
-async fn former_claims(client: &Client, id: RecordingId) -> anyhow::Result<Option<String>> {
-    match client.recording(id).await {
-        Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => {}
-        _ => return Ok(None),
-    }
-    let filter = AuditFilter { recording: Some(id.to_string()), ..AuditFilter::default() };
-    let mut claims = BTreeSet::new();
-    for_each_entry(client, filter, |entry| {
-        claims.extend(entry.action.claims);
-        Ok(())
-    })
-    .await?;
-    Ok(Some(Vec::from_iter(claims).join(",")))
 }
 
 async fn for_each_entry(

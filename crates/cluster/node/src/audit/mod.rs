@@ -9,6 +9,7 @@
 mod budget;
 mod layout;
 mod mirror;
+mod run_search;
 mod spool;
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -27,6 +28,7 @@ use serde::Serialize;
 use self::budget::Budgets;
 pub(crate) use self::mirror::Process;
 use self::mirror::{Fingerprint, Mirror};
+use self::run_search::RunSearches;
 use self::spool::{RoundId, Spool};
 use crate::group_commit::{Applied, Change};
 use crate::queries::unix_milliseconds;
@@ -56,6 +58,7 @@ pub(crate) struct AuditLog {
     spool: Spool,
     mirror: Mirror,
     budgets: Budgets,
+    run_searches: RunSearches,
     current: Mutex<Round>,
     unstored: tokio::sync::Mutex<Unstored>,
     /// Held during [`AuditLog::recover`].
@@ -100,6 +103,7 @@ impl AuditLog {
             spool,
             mirror: Mirror::new(etcd, process),
             budgets: Budgets::default(),
+            run_searches: RunSearches::new(),
             current: Round::new().into(),
             unstored: Unstored { inherited, ..Unstored::default() }.into(),
             recovering: Default::default(),
@@ -276,8 +280,16 @@ impl AuditLog {
         Ok(())
     }
 
-    pub(crate) async fn page(&self, filter: &AuditFilter) -> Result<AuditPage, ApiError> {
-        layout::read_page(&*self.store, filter).await
+    /// `if_unclaimed` is the outcome if the filter names a recording on which no claim can be found.
+    pub(crate) async fn page(
+        &self,
+        filter: &AuditFilter,
+        if_unclaimed: Result<(), ApiError>,
+    ) -> Result<AuditPage, ApiError> {
+        match &filter.recording {
+            Some(id) => self.run_searches.page(&*self.store, id, filter, if_unclaimed).await,
+            None => layout::read_page(&*self.store, filter).await,
+        }
     }
 
     /// A file that cannot be read stays for the next start.

@@ -26,9 +26,15 @@ fn record(log: &AuditLog, pool: &FairPool, user: &str, request: String) -> Optio
 }
 
 async fn read_all(log: &AuditLog) -> Vec<AuditEntry> {
+    read(log, AuditFilter::default()).await
+}
+
+async fn read(log: &AuditLog, mut filter: AuditFilter) -> Vec<AuditEntry> {
     log.store_waiting().await.unwrap();
-    let (mut filter, mut entries) = (AuditFilter::default(), Vec::new());
-    while let AuditPage { entries: more, next: Some(next) } = log.page(&filter).await.unwrap() {
+    let mut entries = Vec::new();
+    while let AuditPage { entries: more, next: Some(next) } =
+        log.page(&filter, Ok(())).await.unwrap()
+    {
         entries.extend(more);
         filter.after = Some(next);
     }
@@ -48,6 +54,28 @@ async fn a_flood_is_refused_until_it_is_stored_and_pages_miss_nothing() {
     let entries = read_all(&log).await;
     assert_eq!(entries.len(), flood + 2);
     assert_eq!(entries.iter().find(|entry| entry.action.user == "ann").unwrap().count, 3);
+}
+
+#[tokio::test]
+async fn any_id_of_a_run_finds_the_reads_of_all_its_lengths_and_copies() {
+    let spool = tempfile::tempdir().unwrap();
+    let log = start(Arc::new(InMemory::new()), spool.path()).await;
+    for (id, claim) in [("early", "run"), ("last", "run"), ("last", "copy"), ("other", "another")] {
+        let (recording, claims) = (Some(id.into()), vec![claim.into()]);
+        log.record_without_memory(AuditedAction { recording, claims, ..Default::default() }, "");
+    }
+    let about = |id: &str, claims: &str| AuditFilter {
+        recording: Some(id.into()),
+        claims: Some(claims.into()),
+        ..AuditFilter::default()
+    };
+    for filter in [about("early", ""), about("last", ""), about("last", "copy")] {
+        let claims = read(&log, filter).await.into_iter().flat_map(|entry| entry.action.claims);
+        assert_eq!(Vec::from_iter(claims), ["run", "run", "copy"]);
+    }
+    let expired = || Err(ApiError::new(contrail_api::ErrorCode::LengthExpired, ""));
+    log.page(&about("early", ""), expired()).await.unwrap();
+    log.page(&about("unlogged", ""), expired()).await.unwrap_err();
 }
 
 #[tokio::test(start_paused = true)]

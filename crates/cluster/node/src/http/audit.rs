@@ -251,9 +251,11 @@ async fn read_audit_log(
     if filter.after.is_none() {
         _ = node.audit.recover(&node.roster).await;
     }
+    let mut if_unclaimed = Ok(());
     if let Some(wanted) = &mut filter.recording {
         let id = super::names::resolve(&*node, &token, wanted).await?;
         *wanted = id.to_string();
+        if_unclaimed = node.check_not_expired(id).await;
         let claims = node
             .claims_holding(Subject::Recording(id))
             .await?
@@ -261,5 +263,5 @@ async fn read_audit_log(
             .chain(filter.claims.take());
         filter.claims = Some(Vec::from_iter(claims).join(","));
     }
-    Ok(Json(node.audit.page(&filter).await?))
+    Ok(Json(node.audit.page(&filter, if_unclaimed).await?))
 }
