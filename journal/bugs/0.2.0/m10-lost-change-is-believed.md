@@ -6,7 +6,7 @@
 
 **Cause.** After a gap, a node took "etcd has the last mark that I saw" for "etcd has lost nothing". The one node that knew better forgot it, and let the others vouch.
 
-**Fix.** After a gap and without the store, a node needs proof that etcd has not restarted, or a voucher from a node that has such proof. A node that has seen a loss asks nobody, and orders the rebuild.
+**Fix.** After a gap and without the store, a node needs proof that etcd has not restarted, or a voucher from a node that has such proof. A node that has seen a loss asks nobody, and makes the others compare again (at first by [ordering the rebuild](h1-cut-off-node-orders-rebuilds.md)).
 
 | proof | verdict |
 |---|---|

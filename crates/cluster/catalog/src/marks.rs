@@ -9,6 +9,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use contrail_etcd::{
     Compare, CompareOp, GetOptions, KeyValue, LOSS_NOTED_KEY, LOST_KEY, Txn, TxnOp,
@@ -29,6 +30,9 @@ const MARKS_PER_PRUNING: u32 = 16;
 /// A late copy of a write can bring a mark back to the store. If etcd has dropped that mark by then,
 /// a needless rebuild follows.
 const KEPT_IN_ETCD: usize = 8192;
+/// Nodes take turns at the marks that nobody waits for, so that their number does not grow with the load.
+const MARKER_KEY: &str = "/contrail/catalog/marker";
+const MARKER_TURN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Mark(Arc<str>);
@@ -69,6 +73,23 @@ impl Catalog {
     /// After this, no node believes an etcd that has gone back to before the call.
     pub async fn leave_mark(&self) -> Result<(), Error> {
         self.leave_mark_with(Vec::new()).await.map(drop)
+    }
+
+    /// For a change that must not wait for the store. Its loss is noticed from some seconds later on.
+    pub fn leave_mark_soon(&self) {
+        self.trust.wanted_mark.notify_one();
+    }
+
+    /// Never returns.
+    pub(crate) async fn keep_leaving_wanted_marks(&self) {
+        loop {
+            self.trust.wanted_mark.notified().await;
+            while !matches!(self.take_turn(MARKER_KEY, MARKER_TURN).await, Ok(true))
+                || self.leave_mark().await.is_err()
+            {
+                tokio::time::sleep(MARKER_TURN / 2).await;
+            }
+        }
     }
 
     /// Runs `operations` in the transaction that writes the mark, and gives what they read.

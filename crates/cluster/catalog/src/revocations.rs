@@ -26,7 +26,6 @@ const KEPT_FOR_SECONDS: u64 = 7 * 86_400;
 /// After this, the caller is told that only etcd has the revocation.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long one node tries to store pending revocations before another may try too.
 const REVOKER_TURN: Duration = Duration::from_secs(2);
 
@@ -46,11 +45,12 @@ pub async fn restored_revocations(etcd: &Etcd) -> Result<Vec<Revocation>, contra
 
 impl Catalog {
     /// Makes the `change` that ends a token in etcd, which needs no store. True if the store has the
-    /// revocation too, so that no rollback can undo it. Otherwise this node and the others go on trying.
+    /// revocation too, so that no rollback can undo it. Otherwise it stays pending, for any node to store.
     pub async fn revoke(&self, revocation: &Revocation, change: TxnOp) -> Result<bool, Error> {
         let pending = revocation.pending_key();
         let (mark, _) = self.enter_mark_with(vec![change, TxnOp::put(&*pending, "", None)]).await?;
-        tokio::spawn(self.clone().store_when_possible(revocation.clone()));
+        let (catalog, own) = (self.clone(), revocation.clone());
+        tokio::spawn(async move { catalog.store_revocation(&own).await });
         let until_stored = async {
             // A rollback also takes the pending key away, but the mark with it.
             let is_stored = || self.change([absent(&pending), mark.is_present()], []);
@@ -66,17 +66,8 @@ impl Catalog {
         Ok(!self.etcd.list(&format!("{PENDING_REVOCATIONS}{token}.")).await?.is_empty())
     }
 
-    /// Goes on even if etcd loses the revocation meanwhile.
-    async fn store_when_possible(self, revocation: Revocation) {
-        if self.trust.unstored_revocations.lock().unwrap().insert(revocation.clone()) {
-            while self.store_revocation(&revocation).await.is_err() {
-                sleep(RETRY_PAUSE).await;
-            }
-            self.trust.unstored_revocations.lock().unwrap().remove(&revocation);
-        }
-    }
-
-    async fn store_revocation(&self, revocation: &Revocation) -> Result<(), Error> {
+    /// It also ends the token, should etcd have lost the revocation.
+    pub async fn store_revocation(&self, revocation: &Revocation) -> Result<(), Error> {
         self.store.put(&layout::revocation(revocation), PutPayload::new()).await?;
         // If etcd has gone back meanwhile, the mark must not vouch for one that lacks the revocation.
         let restore = [format!("{REVOCATIONS}{revocation}"), TOKENS_VERSION_KEY.into()];
@@ -171,7 +162,8 @@ impl Revocation {
         Revocation::parse(found.key_str().ok()?.rsplit('/').next()?)
     }
 
-    fn parse(name: &str) -> Option<Revocation> {
+    /// The inverse of its `Display`.
+    pub fn parse(name: &str) -> Option<Revocation> {
         let [token, expires, revoked] = Vec::from_iter(name.split('.'))[..] else { return None };
         Some(Revocation {
             token: token.into(),

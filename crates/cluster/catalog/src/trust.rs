@@ -7,8 +7,8 @@
 //! That mark alone proves nothing after a gap, since a later one may have come and gone unseen. So
 //! without the store, a node goes on only if etcd has not restarted, or if a node that is sure of etcd
 //! vouches for it. A node that has seen etcd lose a mark knows more than the others, and asks only the store.
+//! If it cannot reach that, it writes a *doubt* to etcd, after which no node is sure until it has asked again.
 
-use std::collections::HashSet;
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -23,12 +23,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::marks::Mark;
-use crate::rebuild_job::{Job, order_recovery};
+use crate::rebuild_job::Job;
 use crate::shared_read::SharedRead;
 use crate::state::{
     NEWEST_MARK_KEY, PENDING_REVOCATIONS, REBUILD_KEY, REBUILDER_KEY, VOUCHERS, absent,
 };
-use crate::{Catalog, Error, Revocation};
+use crate::{Catalog, Error};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a node goes by one look. A longer gap between two is time enough to restore etcd.
@@ -41,6 +41,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const VOUCHER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Few, since every node looks. Each that has been vouched for soon signs too.
 const VOUCHERS_PER_LOOK_MAX: i64 = 2;
+/// A random number, which a node changes once for each loss that it sees and cannot confirm.
+const DOUBT_KEY: &str = "/contrail/catalog/doubt";
 /// Nodes of 0.1.0 ask and sign with the same words.
 const UNSIGNED: &str = "asked";
 const SIGNED: &str = "nothing is lost";
@@ -52,6 +54,10 @@ pub(crate) struct Trust {
     known_mark: Mutex<Option<Mark>>,
     /// From when etcd lacks that mark, until it has been compared with the store.
     has_seen_loss: AtomicBool,
+    /// From then, until this node has written its doubt.
+    has_untold_loss: AtomicBool,
+    /// The value of [`DOUBT_KEY`] at the latest look.
+    known_doubt: Mutex<Vec<u8>>,
     continuity: OnceCell<Continuity>,
     /// The latest look that etcd answered, with the time at which it began.
     latest: Mutex<Option<(Instant, Standing)>>,
@@ -64,8 +70,8 @@ pub(crate) struct Trust {
     pub(crate) unattended_rebuild: Notify,
     /// Is told when a look finds revocations that the store lacks.
     pub(crate) pending_revocations: Notify,
-    /// Those that this node has made, and is still trying to store.
-    pub(crate) unstored_revocations: Mutex<HashSet<Revocation>>,
+    /// Is told of each change that wants a mark, and does not wait for it.
+    pub(crate) wanted_mark: Notify,
 }
 
 #[derive(Clone, Debug)]
@@ -98,6 +104,8 @@ impl Trust {
         Trust {
             known_mark,
             has_seen_loss: AtomicBool::new(false),
+            has_untold_loss: AtomicBool::new(false),
+            known_doubt: Mutex::default(),
             continuity: OnceCell::new(),
             latest,
             looks: SharedRead::new(),
@@ -105,7 +113,7 @@ impl Trust {
             judging: RwLock::default(),
             unattended_rebuild,
             pending_revocations,
-            unstored_revocations: Mutex::default(),
+            wanted_mark: Notify::new(),
         }
     }
 
@@ -118,10 +126,19 @@ impl Trust {
         let mut known = self.known_mark.lock().unwrap();
         if new.is_none() {
             self.has_seen_loss.store(true, SeqCst);
+            self.has_untold_loss.store(true, SeqCst);
             (*known, *self.latest.lock().unwrap()) = (None, None);
         } else if known.as_ref() == Some(old) {
             *known = new;
         }
+    }
+
+    /// True if the doubt is new to this node, whose earlier looks then prove nothing.
+    fn take_up(&self, doubt: &KeyValue) -> bool {
+        let known = std::mem::replace(&mut *self.known_doubt.lock().unwrap(), doubt.value().into());
+        let is_new = known != doubt.value();
+        self.latest.lock().unwrap().take_if(|_| is_new);
+        is_new
     }
 
     fn recent_standing(&self) -> Option<Standing> {
@@ -150,9 +167,13 @@ impl Catalog {
         }
     }
 
-    /// Also stores the revocations that a look finds pending. Never returns.
+    /// Also stores the revocations that a look finds pending, and leaves the marks that are wanted. Never returns.
     pub async fn keep_checking_etcd(self) {
-        tokio::join!(self.keep_looking(), self.keep_storing_pending_revocations());
+        tokio::join!(
+            self.keep_looking(),
+            self.keep_storing_pending_revocations(),
+            self.keep_leaving_wanted_marks()
+        );
     }
 
     async fn keep_looking(&self) {
@@ -209,7 +230,7 @@ impl Catalog {
         // That etcd itself is slow to compare is no reason to do without the store.
         drop(self.trust.judging.write().await);
         if self.trust.has_seen_loss.load(SeqCst) {
-            if let Err(error) = self.stop_other_nodes().await {
+            if let Err(error) = self.tell_of_loss().await {
                 tracing::warn!(%error, "cannot tell the other nodes that etcd has lost writes");
             }
             return None;
@@ -226,16 +247,18 @@ impl Catalog {
         }
     }
 
-    /// They may never have seen the mark that etcd has lost. A recovery cannot end without the store.
-    async fn stop_other_nodes(&self) -> Result<(), Error> {
-        let job = self.etcd.get(REBUILD_KEY).await?.as_ref().map(Job::decode);
-        if !job.is_some_and(|job| job.is_recovery && job.progress.is_running) {
-            self.change([], order_recovery()).await?;
+    /// The others may never have seen the mark that etcd lacks. But it may only have been dropped for
+    /// its age, so this orders no rebuild, and costs a node that has the store just one comparison.
+    async fn tell_of_loss(&self) -> Result<(), Error> {
+        if self.trust.has_untold_loss.load(SeqCst) {
+            self.change([], [TxnOp::put(DOUBT_KEY, rand::random::<u64>().to_string(), None)])
+                .await?;
+            self.trust.has_untold_loss.store(false, SeqCst);
         }
         Ok(())
     }
 
-    /// `None` if etcd has lost the mark. Every node does this each second, so the usual answer holds only counts.
+    /// `None` if etcd has lost the mark, or has a new doubt. Every node does this each second, so the usual answer holds only counts.
     async fn read_standing(&self, known: &Mark) -> Result<Option<Standing>, contrail_etcd::Error> {
         let first = |count| Some(GetOptions::new().with_prefix().with_limit(count));
         let may_sign = self.trust.recent_standing().is_some();
@@ -246,16 +269,20 @@ impl Catalog {
             // The bare prefix is no key, so a node that may not sign reads no voucher.
             TxnOp::get(VOUCHERS, first(VOUCHERS_PER_LOOK_MAX).filter(|_| may_sign)),
             TxnOp::get(PENDING_REVOCATIONS, first(1)),
+            TxnOp::get(DOUBT_KEY, None),
         ];
         let with_newest = [gets.clone(), vec![TxnOp::get(NEWEST_MARK_KEY, None)]].concat();
         let look = Txn::new().when([known.is_newest()]).and_then(gets).or_else(with_newest);
         let response = self.etcd.txn(look).await?;
         let reads = contrail_etcd::reads(&response);
-        let [_, job, rebuilder, vouchers, pending, newest @ ..] = &reads[..] else {
+        let [_, job, rebuilder, vouchers, pending, doubt, newest @ ..] = &reads[..] else {
             unreachable!("each get has its answer");
         };
         if response.gets()[0].count() == 0 {
             self.trust.replace_mark(known, None);
+            return Ok(None);
+        }
+        if doubt.first().is_some_and(|doubt| self.trust.take_up(doubt)) {
             return Ok(None);
         }
         if let Some(newest) = newest.iter().flatten().find_map(Mark::decode) {

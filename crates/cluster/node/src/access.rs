@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use contrail_api::{ApiError, ErrorCode, QueryStatus, SavedRecording, Token, is_same_user};
 use contrail_catalog::{Entry, Label, Newcomer, UploadId};
 use contrail_engine::QueryId;
+use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use futures::TryFutureExt;
 use moka::future::Cache;
@@ -66,9 +67,12 @@ impl RecordingRight {
 pub(crate) struct Origin {
     pub(crate) recording: RecordingId,
     pub(crate) user: String,
-    /// Up to [`CLAIMS_MAX`] of those that held the recording when the query was asked. A link has
-    /// none, since it serves later claims too, and nor has a query of version 0.1.0.
+    /// Up to [`CLAIMS_MAX`] of those that held the recording when the query was asked. A query of
+    /// version 0.1.0 has none, and nor has a link of 0.2.0.
     pub(crate) claims: Vec<UploadId>,
+    pub(crate) asked_unix_seconds: u64,
+    /// A link's. While that runs, it serves later claims too.
+    pub(crate) linked_policy: Option<Policy>,
     /// The claim that let its user ask it.
     pub(crate) granted_by: Option<UploadId>,
     /// It tells of all the recordings that its user could read, so no other user may read it.
@@ -80,16 +84,12 @@ impl Origin {
         self.is_across && self.user != token.user && !token.administrator
     }
 
-    /// Whether the recording has been deleted, if `folders` hold its ID now.
-    fn is_deleted(&self, folders: &[UploadId]) -> bool {
-        let knows_all = (1..CLAIMS_MAX).contains(&self.claims.len());
-        folders.is_empty() || knows_all && !self.claims.iter().any(|own| folders.contains(own))
+    fn knows(&self, claim: UploadId) -> bool {
+        self.claims.contains(&claim) || self.granted_by == Some(claim)
     }
 
-    /// Whether the query is the token's own, and it was a deletion that took the recording from it.
-    fn is_left_to(&self, token: &Token, folders: &[UploadId]) -> bool {
-        let has_lost_claim = self.granted_by.is_some_and(|claim| !folders.contains(&claim));
-        self.user == token.user && (has_lost_claim || self.is_deleted(folders))
+    fn knows_all_claims(&self) -> bool {
+        (1..CLAIMS_MAX).contains(&self.claims.len())
     }
 }
 
@@ -157,17 +157,53 @@ impl Node {
         Ok(folders)
     }
 
+    /// Whether the query's recording has been deleted, if `folders` hold its ID now.
+    async fn is_deleted(&self, origin: &Origin, folders: &[UploadId]) -> Result<bool, ApiError> {
+        if folders.iter().any(|&folder| origin.knows(folder)) {
+            return Ok(false);
+        }
+        // A claim that the query may have left out counts only if its upload began first.
+        let is_older = |entry: Entry| match entry.label.uploaded_unix_seconds {
+            began if origin.claims.is_empty() => began <= origin.asked_unix_seconds,
+            began => began < origin.asked_unix_seconds,
+        };
+        for &folder in folders.iter().filter(|_| !origin.knows_all_claims()) {
+            if self.storage.catalog.entry(folder).await.map_err(refusal)?.is_some_and(is_older) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether the query is the token's own, and it was a deletion that took the recording from it.
+    async fn is_left_to(
+        &self,
+        token: &Token,
+        origin: &Origin,
+        folders: &[UploadId],
+    ) -> Result<bool, ApiError> {
+        let has_lost_claim = origin.granted_by.is_some_and(|claim| !folders.contains(&claim));
+        Ok(origin.user == token.user
+            && (has_lost_claim || self.is_deleted(origin, folders).await?))
+    }
+
+    async fn is_running_link(&self, id: QueryId, origin: &Origin) -> Result<bool, ApiError> {
+        let Some(policy) = origin.linked_policy else { return Ok(false) };
+        Ok(self.queries.running_link(origin.recording, policy).await? == Some(id))
+    }
+
     pub(crate) async fn check_access(
         &self,
         token: &Token,
         subject: Subject,
     ) -> Result<Access, ApiError> {
-        let origin = match subject {
+        let query = match subject {
             Subject::Recording(id) => {
                 return self.grant(token, id).await.map(|_| Access::Full);
             }
-            Subject::Query(id) => self.queries.origin(id).await?,
+            Subject::Query(id) => id,
         };
+        let origin = self.queries.origin(query).await?;
         if origin.is_hidden_from(token) {
             let reason = "only its user may read a query that goes across services";
             return Err(ApiError::new(ErrorCode::Forbidden, reason));
@@ -179,9 +215,10 @@ impl Node {
             ApiError::new(ErrorCode::Forbidden, reason)
         };
         match (self.grant(token, id).await, origin.user == token.user) {
-            (Ok(Some(_)), false)
-                if origin.is_deleted(&self.folders_holding(id).await?)
-                    && origin.is_deleted(&current_folders().await?) =>
+            (Ok(Some(claim)), false)
+                if !origin.knows(claim)
+                    && self.is_deleted(&origin, &current_folders().await?).await?
+                    && !self.is_running_link(query, &origin).await? =>
             {
                 Err(deleted())
             }
@@ -196,7 +233,8 @@ impl Node {
                 }
                 ErrorCode::UnknownRecording => Err(deleted()),
                 ErrorCode::Forbidden
-                    if is_own && origin.is_left_to(token, &current_folders().await?) =>
+                    if is_own
+                        && self.is_left_to(token, &origin, &current_folders().await?).await? =>
                 {
                     Ok(Access::SavedOnly(id))
                 }
@@ -371,9 +409,10 @@ impl Node {
                     slot.insert(folders.map_err(refusal)?);
                 }
                 let folders = &folders_by_recording[&origin.recording];
-                let is_shared = grants_any(folders) && !origin.is_deleted(folders);
+                let is_shared = grants_any(folders) && !self.is_deleted(&origin, folders).await?;
                 let is_withdrawn = origin.granted_by.is_some_and(|claim| refused.contains(&claim));
-                if !is_shared && (is_withdrawn || !origin.is_left_to(token, folders)) {
+                if !is_shared && (is_withdrawn || !self.is_left_to(token, &origin, folders).await?)
+                {
                     continue;
                 }
             }

@@ -117,6 +117,7 @@ pub async fn run(
         () = graphs::keep_deleting_outdated_graphs(node.storage.catalog.clone()) => {}
         outcome = rebuilding => outcome.context("cannot rebuild the catalog")?,
         () = securing.run() => {}
+        () = node.tokens.keep_storing_revocations() => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|| health.is_fit_for_duties(), || engine::avoid_the_dead(engine, roster)) => {}
@@ -177,11 +178,7 @@ impl Node {
         let stall_timeout = Duration::from_secs(settings.limits.stall_timeout_seconds);
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
         let quotas = Arc::new(Quotas::new(&memory, &settings.limits));
-        let tokens = Arc::new(Tokens::new(
-            etcd.clone(),
-            storage.catalog.clone(),
-            &settings.administrator_token_hash,
-        ));
+        let tokens = Arc::new(Tokens::new(etcd.clone(), storage.catalog.clone(), settings));
         let (store, spool) = (Arc::new(storage.gateways.clone()), settings.data.join("audit"));
         let process = audit::Process { id: roster.me().peer.id, node: settings.name.clone() };
         let audit = Arc::new(AuditLog::new(process, etcd.clone(), store, spool));

@@ -304,6 +304,7 @@ impl Service for Node {
             Some(slot) => match self.grant(token, recording).await {
                 Ok(claim) => {
                     let mut status = self.queries.submit(slot, token, key, question, claim).await?;
+                    self.storage.catalog.leave_mark_soon();
                     // A slow commit may have outlasted the right to read.
                     if status.text.is_some() && self.grant(token, recording).await.is_err() {
                         status.text = None;
@@ -355,7 +356,8 @@ impl Service for Node {
         id: RecordingId,
         policy: Policy,
     ) -> Result<Option<QueryStatus>, ApiError> {
-        self.queries.link(token, id, policy).await
+        let link = self.queries.link(token, id, policy).await?;
+        Ok(link.inspect(|_| self.storage.catalog.leave_mark_soon()))
     }
 
     async fn running_link(

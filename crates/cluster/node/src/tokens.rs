@@ -8,6 +8,7 @@
 //! strangers cannot load etcd, however many tokens they try.
 
 mod revocations;
+mod unstored;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
@@ -16,9 +17,10 @@ use std::time::{Duration, Instant};
 use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, RevokedToken, Token};
 use contrail_catalog::{Catalog, TOKENS_VERSION_KEY};
 use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
-use contrail_settings::Secret;
+use contrail_settings::{NodeSettings, Secret};
 use serde::{Deserialize, Serialize};
 
+use self::unstored::UnstoredRevocations;
 use crate::queries::unix_milliseconds;
 use crate::sign_on::{Identity, Membership, session_key};
 use crate::stored::{decode, encode, unavailable};
@@ -47,6 +49,7 @@ pub(crate) struct Tokens {
     etcd: Etcd,
     catalog: Catalog,
     first: Entry,
+    unstored: UnstoredRevocations,
     copy: Mutex<Option<TableCopy>>,
     /// Held while the copy is brought up to date.
     refreshing: tokio::sync::Mutex<()>,
@@ -77,11 +80,18 @@ struct Entry {
 }
 
 impl Tokens {
-    pub(crate) fn new(etcd: Etcd, catalog: Catalog, first_hash: &str) -> Tokens {
+    pub(crate) fn new(etcd: Etcd, catalog: Catalog, settings: &NodeSettings) -> Tokens {
         let token =
             Token { user: FIRST_ADMINISTRATOR.into(), administrator: true, ..Token::default() };
-        let first = Entry::new(first_hash.to_lowercase(), token);
-        Tokens { etcd, catalog, first, copy: Mutex::default(), refreshing: Default::default() }
+        let first = Entry::new(settings.administrator_token_hash.to_lowercase(), token);
+        Tokens {
+            etcd,
+            catalog,
+            first,
+            unstored: UnstoredRevocations::open(settings.data.join("revocations")),
+            copy: Mutex::default(),
+            refreshing: Default::default(),
+        }
     }
 
     pub(crate) fn is_first_administrator(&self, token: &Token) -> bool {
@@ -170,6 +180,7 @@ impl Tokens {
         };
         let deletions = forgotten.iter().map(delete).collect();
         self.write(&entry, vec![is_new], deletions).await?;
+        self.catalog.leave_mark_soon();
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
     }
 

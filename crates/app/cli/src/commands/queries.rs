@@ -6,7 +6,7 @@ use contrail_api::{
     not_followed,
 };
 use contrail_machine::Time;
-use contrail_recording::Recording;
+use contrail_recording::{Recording, RecordingId};
 
 use super::query::Spec;
 use crate::{
@@ -93,7 +93,13 @@ struct Listed {
 
 pub(crate) async fn submit(arguments: Submit) -> anyhow::Result<()> {
     let (query, client) = (arguments.spec.read()?, arguments.cluster.client()?);
-    let recording = cluster::find_recording(&client, &arguments.recording).await?.to_string();
+    // Only the node can tell whether this repeats a query whose recording has gone since.
+    let may_repeat =
+        arguments.idempotency_key.is_some() && arguments.recording.parse::<RecordingId>().is_ok();
+    let recording = match cluster::find_recording(&client, &arguments.recording).await {
+        Err(_) if may_repeat => arguments.recording,
+        found => found?.to_string(),
+    };
     let status = match &arguments.idempotency_key {
         Some(key) => client.submit_once(&recording, &query, key).await?,
         None if arguments.cold => client.submit_cold(&recording, &query).await?,

@@ -1,9 +1,13 @@
 //! The rules of `docs/operators/access.md`, on a cluster whose recordings are private.
 
-use contrail_api::{AuditEntry, ClaimChoice, ErrorCode, IDEMPOTENCY_KEY, NewToken, QueryStatus};
+use contrail_api::{
+    AuditEntry, ClaimChoice, ErrorCode, IDEMPOTENCY_KEY, JobKind, NewToken, QueryFilter,
+    QueryStatus,
+};
 use contrail_client::{Client, Method};
 use contrail_etcd::{Credentials, Etcd};
 use contrail_launcher::testing::TestCluster;
+use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use contrail_settings::NodeSettings;
 use object_store::memory::InMemory;
@@ -70,6 +74,37 @@ async fn a_later_upload_of_a_deleted_run_leaves_its_queries_with_their_users() {
     eventually("he is refused", async || bob.status(&scene.query).await.is_err()).await;
     assert_eq!(code(bob.status(&scene.query).await), ErrorCode::Forbidden);
     assert_eq!(code(ann.recording(scene.recording).await), ErrorCode::Forbidden);
+    no_number_of_claims_opens_a_query_or_a_link_to_a_later_upload(&scene, &bob, &copy).await;
+}
+
+async fn no_number_of_claims_opens_a_query_or_a_link_to_a_later_upload(
+    scene: &Scene,
+    bob: &Client,
+    copy: &InMemory,
+) {
+    for number in 0..32 {
+        bob.upload(copy, &format!("copy-{number}"), &|_, _| ()).await.unwrap();
+    }
+    let query = bob.submit(&scene.recording.to_string(), &echo(1).0).await.unwrap().id;
+    bob.link(scene.recording, Policy::Index).await.unwrap();
+    let links = QueryFilter { kind: Some(JobKind::Link), ..QueryFilter::default() };
+    let link = bob.queries(&links).await.unwrap().queries.remove(0).id;
+    for id in [&query, &link] {
+        ended(bob, id).await;
+    }
+    let claims = bob.recordings().await.unwrap();
+    assert_eq!(claims.len(), 33);
+    for claim in claims {
+        let choice = ClaimChoice { claim: Some(claim.claim), ..ClaimChoice::default() };
+        bob.delete_claim(scene.recording, &choice).await.unwrap();
+    }
+    let cy = scene.user("cy", &[]).await;
+    cy.upload(copy, "later", &|_, _| ()).await.unwrap();
+    for id in [&query, &link] {
+        assert_eq!(code(cy.status(id).await), ErrorCode::Forbidden);
+        bob.status(id).await.unwrap();
+    }
+    assert_eq!(listed_queries(&cy).await, [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -321,6 +356,12 @@ async fn a_stream_ends_when_its_reader_is_removed(scene: &Scene) {
     let metrics = async || scene.site.through(1).metrics().await.unwrap();
     eventually("it ends", async || metrics().await.contains("contrail_result_streams 0\n")).await;
     assert!(unread.bytes().await.is_err());
+
+    let (removed, other) = (scene.user("bob", &[]).await, scene.user("cy", &[]).await);
+    let cancelled = removed.cancel(&id).await.unwrap();
+    assert!(cancelled.answer.is_none() && cancelled.progress.is_none());
+    assert_eq!(code(removed.status(&id).await), ErrorCode::Forbidden);
+    assert!(!other.cancel(&id).await.unwrap_err().to_string().contains("bob"));
 }
 
 async fn a_token_expires(scene: &Scene) {
@@ -333,7 +374,12 @@ async fn a_token_expires(scene: &Scene) {
 }
 
 async fn only_its_user_reads_a_query_of_a_deleted_recording(scene: &Scene) {
+    let command = format!("submit {} --idempotency-key one --spec -", scene.recording);
+    let submit = async || scene.site.ok(&command, &echo(1).0.to_json()).await;
+    let saved = submit().await;
+    ended(&scene.site.client, saved.trim()).await;
     scene.ann.delete_recording(scene.recording).await.unwrap();
+    assert_eq!(submit().await, saved);
     let (ann, mallory) = (scene.user("ann", &[]).await, scene.user("mallory", &[]).await);
     assert_answer(&ann, &scene.query, &echo(1).1).await;
     assert_eq!(code(mallory.answer(&scene.query).await), ErrorCode::Forbidden);

@@ -1,7 +1,10 @@
 //! A link is a saved job: it has a user, changes hands, and can be stopped.
 
+use std::time::Duration;
+
 use contrail_api::{ErrorCode, Graph, GraphState, JobKind, QueryFilter, QueryState, Warmth};
 use contrail_client::Client;
+use contrail_etcd::{Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_query::{Policy, canonical_text};
 use contrail_recording::RecordingId;
@@ -11,6 +14,7 @@ use contrail_workload::{Generated, Guest};
 use futures::{TryStreamExt, future::join_all};
 use object_store::{ObjectStore, ObjectStoreExt};
 
+use crate::access::connect_to_etcd;
 use crate::faults::executors_of;
 use crate::harness::{Site, assert_answer, echo, ended, eventually, within_limit};
 
@@ -63,6 +67,23 @@ async fn a_link_that_was_joined_ends_as_done() {
         async || joiner.link(id, Policy::Data).await.unwrap().state == GraphState::Linked;
     eventually("the graph is there", is_linked).await;
     assert_eq!(ended(&joiner, &link).await.state, QueryState::Done);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_outlasts_a_rebuild_of_the_catalog() {
+    let site = Site::start(1).await;
+    let etcd = connect_to_etcd(&site).await;
+    let write = async |change| etcd.txn(Txn::new().and_then([change])).await.unwrap();
+    let id = site.generate(Guest::Routing, INSTRUCTIONS, 2).await.recording.id();
+    // The rebuild stands still, as if its node were paused.
+    write(TxnOp::put("/contrail/catalog/rebuilder", "", None)).await;
+    let link = running_link(&site.client, id).await;
+    let claim = site.client.recording(id).await.unwrap().claim;
+    write(TxnOp::put(format!("/contrail/catalog/uploads/{claim}"), "{", None)).await;
+    let impatient = site.client.clone().with_retry_timeout(Duration::from_secs(3));
+    impatient.recordings().await.unwrap_err();
+    write(TxnOp::delete("/contrail/catalog/rebuilder", None)).await;
+    assert_eq!(ended(&site.client, &link).await.state, QueryState::Done);
 }
 
 #[tokio::test(flavor = "multi_thread")]

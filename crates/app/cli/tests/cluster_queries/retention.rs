@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use contrail_api::{ErrorCode, KeptFrom, SavedRecording};
+use contrail_api::{COMPACT_ROWS, ErrorCode, KeptFrom, SavedRecording};
+use contrail_client::{Method, Node};
 use contrail_query::Query;
 use contrail_settings::NodeSettings;
 use rustix::process::Signal;
@@ -22,6 +23,15 @@ const CLEANING_ROUNDS_MAX: usize = 100;
 fn echoed(facts: &Value) -> String {
     let first = facts["kept_from"]["output_position"].as_str().map_or(0, |at| at.parse().unwrap());
     (first..facts["output_bytes"].as_u64().unwrap()).map(|at| format!("{at}\t{at}\n")).collect()
+}
+
+/// The commands of 0.1.0, which would take it for the whole, must be refused.
+async fn assert_clipped_answer(site: &Site, query: &str, expected: &str) {
+    assert_answer(&site.client, query, expected).await;
+    let path = format!("/v1/queries/{query}/results?format=canonical");
+    let request = |node: &Node| node.request(Method::GET, &path).header("accept", COMPACT_ROWS);
+    let refusal = site.client.exchange(request, |reply| reply.text()).await.unwrap_err();
+    assert!(refusal.to_string().contains("upgrade this program"), "{refusal}");
 }
 
 /// It takes one request, so no length can expire halfway.
@@ -179,7 +189,7 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
     let facts = info(&site, "routing").await;
     let status = site.client.submit("routing", &Query::default()).await.unwrap();
     assert_eq!(serde_json::to_value(status.kept_from).unwrap(), facts["kept_from"]);
-    assert_answer(&site.client, &status.id, &echoed(&facts)).await;
+    assert_clipped_answer(&site, &status.id, &echoed(&facts)).await;
     let (kept, last) = (status.kept_from.unwrap(), facts["outputs"].as_u64().unwrap() - 1);
     assert!(kept.output_position.0 + ECHO_MESSAGE_BYTES <= recorder.echoed_bytes);
 

@@ -193,3 +193,27 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
         backup = operate("backup", "").await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_acknowledged_query_outlasts_a_rollback_of_all_of_etcd() {
+    let site = Site::start(1).await;
+    let (etcd, recording) = (connect_to_etcd(&site).await, site.record_echo(1).await);
+    let value = async |key: &str| etcd.get(key).await.unwrap().map(|it| it.value().to_vec());
+    let has_started = async || value("/contrail/catalog/secured-tokens").await.is_some();
+    eventually("the node has left its own marks", has_started).await;
+    let newest_mark = async || value("/contrail/catalog/newest-mark").await;
+    let (snapshot, before) = (Snapshot::take(&etcd).await, newest_mark().await);
+    let query = site.client.submit(&recording, &echo(1).0).await.unwrap().id;
+    ended(&site.client, &query).await;
+    eventually("the query leaves a mark", async || newest_mark().await != before).await;
+    snapshot.restore(&etcd).await;
+    let is_noticed = async || {
+        site.client.rebuild_catalog(|_| ()).await.unwrap();
+        value(contrail_etcd::LOST_KEY).await.is_some()
+    };
+    eventually("the loss is noticed", is_noticed).await;
+    let status = site.client.status(&query).await;
+    contrail_testkit::open_bug("K5", "the query is gone", || {
+        status.expect("the query is gone");
+    });
+}

@@ -150,7 +150,24 @@ async fn a_node_that_sees_a_loss_without_the_store_believes_no_other_node_and_st
         witness.check_etcd_now().await.unwrap_err();
     }
     let _running = run(witness);
-    eventually(async || matches!(other.check_etcd().await, Err(Error::Rebuilding(_)))).await;
+    eventually(async || matches!(other.check_etcd().await, Err(Error::Unconfirmed))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_lacks_its_mark_and_the_store_stops_no_node_that_has_the_store() {
+    let Fixture { catalog, etcd, .. } = &Fixture::start().await;
+    let store = Arc::new(Hesitant::default());
+    let cut_off = Catalog::new(etcd.clone(), store.clone(), Durability::Vouched);
+    verdict(&cut_off).await.unwrap();
+    let old_marks = etcd.list("/contrail/catalog/marks/").await.unwrap();
+    verdict(catalog).await.unwrap();
+    let pruning = Vec::from_iter(old_marks.iter().map(|mark| TxnOp::delete(mark.key(), None)));
+    etcd.txn(Txn::new().and_then(pruning)).await.unwrap();
+    store.is_unlistable.store(true, Ordering::Relaxed);
+    for _ in 0..2 {
+        cut_off.check_etcd_now().await.unwrap_err();
+        verdict(catalog).await.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -456,23 +473,6 @@ async fn a_revocation_needs_no_store_and_another_node_stores_it_later() {
     for token in ["a", "b", "c"] {
         assert_eq!(catalog.is_revoked(token).await.unwrap(), token == "b");
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_pending_revocation_that_etcd_loses_is_stored_by_its_node() {
-    let Fixture { catalog, etcd, store, .. } = &Fixture::start().await;
-    let revocation = Revocation {
-        token: "a".into(),
-        expires_unix_seconds: None,
-        revoked_unix_milliseconds: None,
-    };
-    *store.unwritable.lock().unwrap() = Some("");
-    assert!(!revoke(catalog, &revocation).await);
-    let loss = TxnOp::delete(format!("/contrail/pending-revocations/{revocation}"), None);
-    etcd.txn(Txn::new().and_then([loss])).await.unwrap();
-    *store.unwritable.lock().unwrap() = None;
-    eventually(async || restored_revocations(etcd).await.unwrap().contains(&revocation)).await;
-    eventually(async || revoke(catalog, &revocation).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

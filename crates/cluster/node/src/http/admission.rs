@@ -39,9 +39,8 @@ const RECOGNITION_TIMEOUT: Duration = Duration::from_millis(20);
 pub(super) const STRANGERS: &str = "all strangers";
 /// All that is left to the user of a query whose recording has been deleted. These read the recording
 /// only with a [`RecordingRight`], or for as long as the query itself runs.
-const SAVED_ONLY_PATTERNS: [&str; 7] = [
+const SAVED_ONLY_PATTERNS: [&str; 6] = [
     "/v1/queries/{id}",
-    "/v1/queries/{id}/cancel",
     "/v1/queries/{id}/epochs",
     "/v1/queries/{id}/flow",
     "/v1/queries/{id}/ranges",
@@ -164,7 +163,9 @@ pub(super) async fn admit(
     // Deleting takes the right to read away, yet a repeat must succeed. The catalog checks the owner.
     let is_deletion =
         request.method() == Method::DELETE && pattern_of(&request) == "/v1/recordings/{id}";
-    let guard = subject.filter(|_| !is_deletion).map(|subject| Guard {
+    // A reader who has been removed may still cancel, so that handler makes its own check.
+    let is_cancel = pattern_of(&request) == "/v1/queries/{id}/cancel";
+    let guard = subject.filter(|_| !is_deletion && !is_cancel).map(|subject| Guard {
         subject,
         needs_recording: !SAVED_ONLY_PATTERNS.contains(&pattern_of(&request)),
         right: allowance.recording.clone(),

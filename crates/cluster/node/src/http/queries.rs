@@ -5,7 +5,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use contrail_api::{
-    ApiError, EpochList, IDEMPOTENCY_KEY, NewQuery, QueryFilter, QueryPage, QueryStatus,
+    ApiError, EpochList, ErrorCode, IDEMPOTENCY_KEY, NewQuery, QueryFilter, QueryPage, QueryStatus,
     RANGES_MAX, RangeList, RangesRequest,
 };
 use contrail_engine::QueryId;
@@ -147,7 +147,21 @@ async fn cancel_query(
     Caller(token): Caller,
     Path(id): Path<String>,
 ) -> Result<Json<QueryStatus>, ApiError> {
-    Ok(Json(service.cancel(parse_id(&id)?, &token).await?))
+    let id = parse_id(&id)?;
+    match service.authorize(&token, Subject::Query(id)).await {
+        Ok(_) => Ok(Json(service.cancel(id, &token).await?)),
+        Err(refusal)
+            if refusal.code == ErrorCode::Forbidden
+                && service.status(id).await?.user == token.user =>
+        {
+            // Its user may no longer read the recording, and so learns nothing of that.
+            let status = service.cancel(id, &token).await?;
+            let error = status.error.clone().filter(|error| error.code == ErrorCode::Cancelled);
+            let (progress, answer, kept_from, text) = Default::default();
+            Ok(Json(QueryStatus { progress, answer, kept_from, text, error, ..status }))
+        }
+        Err(refusal) => Err(refusal),
+    }
 }
 
 /// Divides a query's sinks into ranges of the same length, whose rows can be read side by side.

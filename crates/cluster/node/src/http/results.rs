@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Version, header};
 use axum::response::{IntoResponse, Response};
 use contrail_answers::{Compact, Json};
 use contrail_api::{
-    ApiError, Big, COMPACT_ROWS, JsonRow, NOTE_MARK, Note, QueryStatus, ResultsFormat,
+    ApiError, Big, COMPACT_ROWS, ErrorCode, JsonRow, NOTE_MARK, Note, QueryStatus, ResultsFormat,
     ResultsRequest, SETS, SinkRange,
 };
 use contrail_engine::QueryId;
@@ -67,13 +67,21 @@ async fn query_results(
     Caller(token): Caller,
     allowance: Allowance,
     Path(id): Path<String>,
-    headers: HeaderMap,
+    (version, headers): (Version, HeaderMap),
     Parameters(ResultsRequest { after, through, format }): Parameters<ResultsRequest>,
 ) -> Result<Response, ApiError> {
     let stream_memory = service.quotas().open_stream(&token.user)?;
     let memory = service.quotas().large_sets_for(&token.user);
     let (id, range) = (parse_id(&id)?, SinkRange { after, through });
     super::flows::refuse_a_flow(&*service, id).await?;
+    if is_from_first_release(version, &headers)
+        && let Some(kept_from) = service.status(id).await?.kept_from
+    {
+        let reason = format!(
+            "upgrade this program, which cannot show that an answer is clipped. {kept_from}"
+        );
+        return Err(ApiError::new(ErrorCode::MalformedRequest, reason));
+    }
     let mut results =
         service.results(&token, allowance.recording, id, range, stream_memory).await?;
     if let Some(Big(last)) = through {
@@ -101,6 +109,14 @@ async fn query_results(
     };
     let headers = [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, body).into_response())
+}
+
+/// The commands of 0.1.0 do not say their version. Unlike later ones they ask for compact rows, and
+/// unlike other programs that do, they speak HTTP/2 and name no user agent.
+fn is_from_first_release(version: Version, headers: &HeaderMap) -> bool {
+    version == Version::HTTP_2
+        && !headers.contains_key(header::USER_AGENT)
+        && headers.get(header::ACCEPT).is_some_and(|accepted| accepted == COMPACT_ROWS)
 }
 
 #[async_trait::async_trait]

@@ -160,7 +160,7 @@ impl Site for ClusterSite {
                 Ok(recording) => return Ok(self.interest.limit(recording)),
                 Err(failure) => failure,
             };
-            if self.queries.query_store.recording_exists(id).await != Ok(false) {
+            if self.queries.recording_exists(id).await != Ok(false) {
                 return Err(failure.into());
             }
             // To go on without it would call a connection unrecorded that it may have had.

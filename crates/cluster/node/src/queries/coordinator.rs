@@ -273,7 +273,7 @@ impl Coordinator {
             Job::Link(link) => self.queries.find_deletion(link).await.unwrap_or(error),
             Job::Query(Question { recording, .. })
                 if error.code == ErrorCode::BadRecording
-                    && self.queries.query_store.recording_exists(recording).await == Ok(false) =>
+                    && self.queries.recording_exists(recording).await == Ok(false) =>
             {
                 recording_deleted()
             }

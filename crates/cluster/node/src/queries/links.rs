@@ -195,7 +195,7 @@ impl Queries {
 
     /// The error that a link ends with, if its recording is known to be gone.
     pub(super) async fn find_deletion(&self, link: Link) -> Option<ApiError> {
-        let is_gone = self.query_store.recording_exists(link.recording).await == Ok(false);
+        let is_gone = self.recording_exists(link.recording).await == Ok(false);
         is_gone.then(|| ApiError::new(ErrorCode::Cancelled, "the link's recording was deleted"))
     }
 

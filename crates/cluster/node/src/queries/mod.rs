@@ -66,6 +66,7 @@ use contrail_catalog::Catalog;
 use contrail_engine::{BlobId, Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
+use contrail_recording::RecordingId;
 use contrail_settings::Limits;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -189,6 +190,18 @@ impl Queries {
         let origin = self.query_store.read(id).await?.record.origin();
         self.origins.insert(id, origin.clone()).await;
         Ok(origin)
+    }
+
+    /// An error, and not `false`, if the catalog lacks it only because it is being rebuilt.
+    async fn recording_exists(&self, recording: RecordingId) -> Result<bool, ApiError> {
+        // The second read is for a rebuild that has ended just before the first check.
+        for _ in 0..2 {
+            if self.query_store.recording_exists(recording).await? {
+                return Ok(true);
+            }
+            self.parts.catalog.check_etcd_now().await.map_err(unavailable)?;
+        }
+        Ok(false)
     }
 
     pub(crate) async fn cancel(

@@ -26,9 +26,7 @@ impl Queries {
         let (record, state) = (&snapshot.record, &snapshot.record.state);
         let Some(question) = record.job.question() else { return Ok(Division(None)) };
         let has_recording = async || {
-            Ok::<_, ApiError>(
-                right.is_held() && self.query_store.recording_exists(record.recording()).await?,
-            )
+            Ok::<_, ApiError>(right.is_held() && self.recording_exists(record.recording()).await?)
         };
         if state.is_on_demand() && !has_recording().await? {
             return Err(lost("is computed as it is read"));

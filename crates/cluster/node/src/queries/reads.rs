@@ -30,14 +30,13 @@ impl Queries {
         let (queries, recording, policy) = (self.clone(), record.recording(), record.policy());
         let engine = self.parts.engine.for_user(&reader.user);
         OnDemand::start(engine, record, range, async move |computation| {
-            let check_recording =
-                async || match queries.query_store.recording_exists(recording).await? {
-                    true => Ok(()),
-                    false => Err(ApiError::new(
-                        ErrorCode::AnswerLost,
-                        "its recording has been deleted, or has expired",
-                    )),
-                };
+            let check_recording = async || match queries.recording_exists(recording).await? {
+                true => Ok(()),
+                false => Err(ApiError::new(
+                    ErrorCode::AnswerLost,
+                    "its recording has been deleted, or has expired",
+                )),
+            };
             let ((), has_workers) =
                 tokio::try_join!(check_recording(), queries.find_workers(recording, policy))?;
             if !has_workers {

@@ -136,6 +136,8 @@ impl Record {
             recording: self.recording(),
             user,
             claims,
+            asked_unix_seconds: self.submitted_unix_milliseconds / 1000,
+            linked_policy: self.job.question().is_none().then(|| self.policy()),
             granted_by: self.granted_by,
             is_across: self.across().is_some(),
         }

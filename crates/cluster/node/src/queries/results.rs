@@ -304,10 +304,10 @@ impl Results {
     }
 
     async fn adopt(&self, snapshot: QuerySnapshot) -> Result<(), ApiError> {
-        let (record, query_store) = (&snapshot.record, &self.queries.query_store);
+        let record = &snapshot.record;
         let may_run = record.state.needs_coordinator()
             || record.state.is_owed()
-            || self.right.is_held() && query_store.recording_exists(record.recording()).await?;
+            || self.right.is_held() && self.queries.recording_exists(record.recording()).await?;
         if !may_run {
             let reason = "the stored answer is lost, and its recording has been deleted";
             return Err(ApiError::new(ErrorCode::AnswerLost, reason));

@@ -86,7 +86,8 @@ impl Queries {
             let seen = self.check_before_admission(&record).await?;
             let work = Work::new(&self.parts.engine, id, &record);
             let run = self.call_engine(&record, work.admit()).await?;
-            self.save_running(id, record.clone(), run, seen).await
+            let record = Record { claims: seen.claims.folders.clone(), ..record.clone() };
+            self.save_running(id, record, run, seen).await
         };
         let outcome = start.instrument(tracing::info_span!("query", query = %id)).await;
         self.reply(&record, outcome).await

@@ -18,6 +18,8 @@ pub(super) struct State {
     pub(super) claims: Value,
     /// These replace claims in the user info alone.
     pub(super) user_info: Value,
+    /// These replace claims in refreshed ID tokens alone.
+    pub(super) refreshed: Value,
     pub(super) is_user_disabled: bool,
     pub(super) is_down: bool,
     /// How long the token endpoint's reply takes, after it has spent the refresh token.
@@ -47,6 +49,7 @@ impl MockProvider {
             issuer: format!("http://{}", listener.local_addr().unwrap()),
             claims: json!({}),
             user_info: json!({}),
+            refreshed: json!({}),
             is_user_disabled: false,
             is_down: false,
             token_delay: Duration::ZERO,
@@ -122,6 +125,7 @@ impl State {
         let envelope =
             json!({"iss": self.issuer, "aud": form["client_id"], "iat": 1, "exp": 1_u64 << 36});
         let claims = merged(envelope, &self.user_claims());
+        let claims = if shown.is_some() { merged(claims, &self.refreshed) } else { claims };
         let id_token =
             jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &self.signing_key);
         Ok(json!({"id_token": id_token.unwrap(), "access_token": "access", "token_type": "Bearer",

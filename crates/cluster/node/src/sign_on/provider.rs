@@ -63,6 +63,9 @@ pub(super) struct Grant {
     credential: Credential,
     /// Whether the user info has ever listed the user's groups. If it then lists none, there are none.
     has_user_info_told_groups: bool,
+    /// Only the first ID token has the groups, so a later one that lists none says nothing.
+    #[serde(default)]
+    do_refreshes_omit_groups: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -196,6 +199,21 @@ impl Provider {
         if grant.issuer != self.issuer || grant.client_id != *exchange.client.client_id() {
             return Err(Problem::Refused("the cluster's sign-on has been changed".into()));
         }
+        let (claims, has_id_token) = self.current_claims(&exchange, grant).await?;
+        // Some providers tell the groups only in ID tokens.
+        grant.has_user_info_told_groups |= !has_id_token && self.lists_groups(&claims);
+        grant.do_refreshes_omit_groups &= !self.lists_groups(&claims);
+        let knows_groups =
+            (has_id_token && !grant.do_refreshes_omit_groups) || grant.has_user_info_told_groups;
+        knows_groups.then(|| claims::membership(&self.settings, user, &claims)).transpose()
+    }
+
+    /// Also says whether they came with an ID token.
+    async fn current_claims(
+        &self,
+        exchange: &Exchange<'_>,
+        grant: &mut Grant,
+    ) -> Result<(Value, bool), Problem> {
         let (claims, has_id_token) = match &mut grant.credential {
             Credential::Access(token) => (exchange.user_info(token, &grant.subject).await?, false),
             Credential::Refresh(token) => {
@@ -206,7 +224,7 @@ impl Provider {
                     *token = replacement.clone();
                 }
                 match tokens.id_token() {
-                    Some(_) => (self.claims_of(&exchange, &tokens).await?, true),
+                    Some(_) => (self.claims_of(exchange, &tokens).await?, true),
                     None => {
                         (exchange.user_info(tokens.access_token(), &grant.subject).await?, false)
                     }
@@ -216,10 +234,7 @@ impl Provider {
         if has_id_token && subject_of(&claims) != grant.subject {
             return Err(Problem::Refused("the provider describes another user".into()));
         }
-        // Some providers tell the groups only in ID tokens.
-        grant.has_user_info_told_groups |= !has_id_token && self.lists_groups(&claims);
-        let knows_groups = has_id_token || grant.has_user_info_told_groups;
-        knows_groups.then(|| claims::membership(&self.settings, user, &claims)).transpose()
+        Ok((claims, has_id_token))
     }
 
     /// The library polls in a loop, but here each poll is a request of its own, to any node. So the
@@ -276,14 +291,23 @@ impl Provider {
         let has_user_info_told_groups = self.lists_groups(&claims)
             && (exchange.user_info(tokens.access_token(), &subject_of(&claims)).await)
                 .is_ok_and(|info| self.lists_groups(&info));
-        let grant = credential.map(|credential| Grant {
+        let mut grant = credential.map(|credential| Grant {
             issuer: self.issuer.clone(),
             flow: exchange.flow,
             client_id: exchange.client.client_id().clone(),
             subject: subject_of(&claims),
             credential,
             has_user_info_told_groups,
+            do_refreshes_omit_groups: false,
         });
+        // Later, a provider that never repeats the groups would look like one that has taken the last away.
+        if self.lists_groups(&claims)
+            && !has_user_info_told_groups
+            && let Some(grant) = grant.as_mut().filter(|_| tokens.refresh_token().is_some())
+            && let Ok((refreshed, _)) = self.current_claims(exchange, grant).await
+        {
+            grant.do_refreshes_omit_groups = !self.lists_groups(&refreshed);
+        }
         Ok(Redemption::Confirmed(Box::new(Confirmation { identity, grant, session_seconds })))
     }
 

@@ -16,7 +16,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use contrail_api::{
     ApiError, DeviceAuthorization, ErrorCode, SignOnGrant, SignOnOutcome, SignOnProvider, Token,
 };
-use contrail_etcd::{Compare, CompareOp, Etcd, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
 use contrail_settings::{Secret, SignOnSettings};
 use moka::future::Cache;
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,7 @@ impl Sessions {
         token: &Token,
         secret: &Secret,
     ) -> Result<Option<Record>, ApiError> {
-        let found = self.etcd.get(&session_key(&token.id)).await.map_err(unavailable)?;
+        let found = self.read_record(token).await?;
         let now = unix_milliseconds();
         let Some(found) = found else {
             self.confirmations.insert(token.id.clone(), now).await;
@@ -161,6 +161,22 @@ impl Sessions {
         Ok(Some(record))
     }
 
+    /// A long session with no record, as version 0.1.0 made them, gets one that ends it at its first recheck.
+    async fn read_record(&self, token: &Token) -> Result<Option<KeyValue>, ApiError> {
+        let (key, now) = (&*session_key(&token.id), unix_milliseconds());
+        let found = self.etcd.get(key).await.map_err(unavailable)?;
+        let next_recheck_at = later(now, self.recheck_period());
+        if found.is_some() || token.expires_unix_seconds <= Some(next_recheck_at / 1000) {
+            return Ok(found);
+        }
+        let record = Record { next_recheck_at, ..self.confirmed_record(String::new(), now) };
+        let write = Txn::new()
+            .when([Compare::version(key, CompareOp::Equal, 0)])
+            .and_then([TxnOp::put(key, encode(&record), None)]);
+        self.etcd.txn(write).await.map_err(unavailable)?;
+        self.etcd.get(key).await.map_err(unavailable)
+    }
+
     /// Takes the turn by writing `record`, unless etcd's copy has changed since `revision`.
     async fn recheck(
         &self,
@@ -171,7 +187,7 @@ impl Sessions {
     ) -> Result<(), ApiError> {
         let Some(revision) = self.replace(token, &record, revision).await? else { return Ok(()) };
         let Some(mut grant) = unseal(&record.sealed_grant, secret) else {
-            return self.end(token, "its record in etcd is damaged").await;
+            return self.end(token, "etcd has nothing with which to ask the provider").await;
         };
         let asked_at = unix_milliseconds();
         let answer = self.provider.recheck(&token.user, &mut grant);

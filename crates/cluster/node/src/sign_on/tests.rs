@@ -323,3 +323,45 @@ async fn browsers_and_devices_can_have_a_client_each() {
     node.check(&of_device).await.unwrap();
     assert_eq!(last_client(), "tv, tv secret");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refresh_takes_the_groups_away_only_if_refreshes_have_told_them() {
+    let company = Company::start().await;
+    let node = company.node(json!({}));
+    company.provider.state().user_info = json!({"groups": null});
+    let told = company.session(&node, json!({"groups": ["sre"]})).await;
+    company.provider.state().refreshed = json!({"groups": null});
+    let never_told = company.session(&node, json!({"groups": ["sre"]})).await;
+    until_a_recheck_is_due().await;
+    assert_eq!(node.check(&told).await.unwrap().groups, [""; 0]);
+    assert_eq!(node.check(&never_told).await.unwrap().groups, ["sre"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_session_that_cannot_be_rechecked_ends_when_a_recheck_is_due() {
+    let company = Company::start().await;
+    let node = company.node(json!({}));
+    let issued = company.sign_on(&node, json!({})).await.unwrap();
+    let as_in_the_first_release = TxnOp::delete(session_key(&issued.token.id), None);
+    company.etcd.txn(Txn::new().and_then([as_in_the_first_release])).await.unwrap();
+    let secret = Secret::new(issued.secret);
+    let is_ended =
+        async || node.check(&secret).await.is_err_and(|it| it.code == ErrorCode::Unauthenticated);
+    crate::tokens::tests::eventually(is_ended).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_who_is_disabled_just_before_the_providers_outage_is_refused() {
+    let company = Company::start().await;
+    let node = company.node(json!({}));
+    let secret = company.session(&node, json!({})).await;
+    company.provider.state().is_user_disabled = true;
+    company.provider.state().is_down = true;
+    until_a_recheck_is_due().await;
+    crate::tokens::tests::eventually(async || {
+        node.check(&secret).await.err().is_none_or(|error| !error.message.contains("etcd"))
+    })
+    .await;
+    let outcome = node.check(&secret).await;
+    contrail_testkit::open_bug("K21", "let in", || assert!(outcome.is_err(), "she is let in"));
+}

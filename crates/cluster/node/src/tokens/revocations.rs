@@ -47,7 +47,16 @@ impl Tokens {
         let (catalog, revocation) = (self.catalog.clone(), entry.revocation());
         // In a task of its own, since a request ends if its client leaves.
         let revoke = async move { catalog.revoke(&revocation, TxnOp::txn(change)).await };
-        tokio::spawn(revoke).await.map_err(unavailable)?.map_err(unavailable)
+        let is_stored = tokio::spawn(revoke).await.map_err(unavailable)?.map_err(unavailable)?;
+        if !is_stored {
+            self.unstored.add(entry.revocation()).await;
+        }
+        Ok(is_stored)
+    }
+
+    /// Never returns.
+    pub(crate) async fn keep_storing_revocations(&self) {
+        self.unstored.keep_storing(&self.catalog).await;
     }
 
     pub(super) async fn describe_revoked(&self, token: Token) -> Result<RevokedToken, ApiError> {
@@ -73,14 +82,16 @@ impl Tokens {
     }
 
     /// Ends the tokens whose entries are older than a revocation that a rebuild found in the store, or
-    /// that this node saw in its `earlier` copy.
+    /// that this node has made, or saw in its `earlier` copy.
     pub(super) async fn with_lost_revocations(
         &self,
         mut by_id: HashMap<String, Entry>,
         earlier: Option<&TableCopy>,
     ) -> Result<HashMap<String, Entry>, ApiError> {
+        let known = earlier.into_iter().flat_map(TableCopy::revocations);
+        let known = Vec::from_iter(known.chain(self.unstored.list()));
         let restored = restored_revocations(&self.etcd).await.map_err(unavailable)?;
-        for revocation in earlier.into_iter().flat_map(TableCopy::revocations).chain(restored) {
+        for revocation in known.into_iter().chain(restored) {
             if let Some(entry) = by_id.get_mut(&revocation.token).filter(|it| !it.stops_work()) {
                 entry.token.revoked = true;
                 entry.is_signed_out = revocation.revoked_unix_milliseconds.is_none();

@@ -2,6 +2,9 @@ use std::{future::poll_fn, pin::Pin, pin::pin, task::Poll};
 
 use contrail_launcher::testing::TestCluster;
 use futures::future::{FusedFuture, maybe_done};
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 use super::*;
 use crate::sign_on::Account;
@@ -13,9 +16,16 @@ pub(crate) async fn connect(cluster: &TestCluster) -> Etcd {
 }
 
 pub(crate) fn tokens_of(cluster: &TestCluster, etcd: Etcd) -> Tokens {
-    let store = Arc::new(object_store::memory::InMemory::new());
+    tokens_with_store(cluster, etcd, Arc::new(InMemory::new()))
+}
+
+fn tokens_with_store(cluster: &TestCluster, etcd: Etcd, store: Arc<dyn ObjectStore>) -> Tokens {
     let catalog = Catalog::new(etcd.clone(), store, contrail_settings::Durability::Vouched);
-    Tokens::new(etcd, catalog, &cluster.node_settings(0).unwrap().administrator_token_hash)
+    Tokens::new(etcd, catalog, &cluster.node_settings(0).unwrap())
+}
+
+fn another_node(cluster: &TestCluster, tokens: &Tokens) -> Tokens {
+    Tokens::new(tokens.etcd.clone(), tokens.catalog.clone(), &cluster.node_settings(1).unwrap())
 }
 
 pub(crate) fn catalog_of(tokens: &Tokens) -> &Catalog {
@@ -33,7 +43,7 @@ pub(crate) async fn eventually(holds: impl AsyncFn() -> bool) {
 }
 
 async fn start() -> (TestCluster, Tokens) {
-    let cluster = tokio::task::block_in_place(|| TestCluster::etcd(1)).unwrap();
+    let cluster = tokio::task::block_in_place(|| TestCluster::etcd(2)).unwrap();
     let tokens = tokens_of(&cluster, connect(&cluster).await);
     (cluster, tokens)
 }
@@ -116,8 +126,8 @@ async fn only_a_revocation_stops_the_work_of_a_token() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sign_out_that_is_held_up_at_any_step_undoes_no_revocation() {
-    let (_cluster, tokens) = &start().await;
-    let elsewhere = Tokens::new(tokens.etcd.clone(), tokens.catalog.clone(), &tokens.first.hash);
+    let (cluster, tokens) = &start().await;
+    let elsewhere = another_node(cluster, tokens);
     for steps in 0.. {
         let id = issue(tokens, 86_400).await.token.id;
         let mut sign_out = pin!(maybe_done(tokens.sign_out(&id)));
@@ -135,8 +145,8 @@ async fn a_sign_out_that_is_held_up_at_any_step_undoes_no_revocation() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sign_on_that_would_forget_a_token_undoes_no_revocation() {
-    let (_cluster, tokens) = &start().await;
-    let elsewhere = Tokens::new(tokens.etcd.clone(), tokens.catalog.clone(), &tokens.first.hash);
+    let (cluster, tokens) = &start().await;
+    let elsewhere = another_node(cluster, tokens);
     for _ in 0..SESSIONS_PER_USER_MAX {
         session_of_ann(tokens, 7200).await;
     }
@@ -297,7 +307,7 @@ async fn no_name_is_given_away_while_only_a_backup_knows_its_account() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sign_out_and_a_revocation_outlast_an_etcd_that_has_lost_them() {
-    let (_cluster, tokens) = &start().await;
+    let (cluster, tokens) = &start().await;
     let [signed_out, revoked] = [issue(tokens, 86_400).await, issue(tokens, 86_400).await];
     let backup = tokens.etcd.list(PREFIX).await.unwrap();
     eventually(async || !tokens.sign_out(&signed_out.token.id).await.unwrap().pending).await;
@@ -313,7 +323,7 @@ async fn a_sign_out_and_a_revocation_outlast_an_etcd_that_has_lost_them() {
     }
     tokio::spawn(tokens.catalog.clone().keep_rebuilding());
     eventually(async || tokens.catalog.check_etcd_now().await.is_ok()).await;
-    let tokens = Tokens::new(tokens.etcd.clone(), tokens.catalog.clone(), &tokens.first.hash);
+    let tokens = another_node(cluster, tokens);
     for (IssuedToken { token, secret }, stops_work) in [(signed_out, false), (revoked, true)] {
         tokens.check(&Secret::new(secret)).await.unwrap_err();
         assert_eq!(tokens.stops_work(&token.id, "ann", 0).await.unwrap(), stops_work);
@@ -334,4 +344,34 @@ async fn one_users_sign_ons_are_bounded_and_keep_no_other_user_out() {
     };
     assert_eq!(refusal.code, ErrorCode::Forbidden);
     tokens.begin_session(identity("bob", "issuer", "2"), 60).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_without_the_store_outlasts_a_rollback_and_its_nodes_restart() {
+    let (cluster, tokens) = &start().await;
+    let away =
+        ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
+    let store = Arc::new(ThrottledStore::new(InMemory::new(), away));
+    let IssuedToken { token, secret } = issue(tokens, 86_400).await;
+    let before = tokens.etcd.get(&key(&token.id)).await.unwrap().unwrap();
+    let cut_off = tokens_with_store(cluster, tokens.etcd.clone(), store);
+    assert!(cut_off.revoke(&token.id).await.unwrap().pending);
+
+    let all = contrail_etcd::DeleteOptions::new().with_prefix();
+    let rollback = [
+        TxnOp::delete("/contrail/pending-revocations/", Some(all)),
+        TxnOp::put(before.key(), before.value(), None),
+    ];
+    tokens.etcd.txn(Txn::new().and_then(rollback)).await.unwrap();
+    let restart = || tokens_of(cluster, tokens.etcd.clone());
+    eventually(async || !restart().unstored.list().is_empty()).await;
+    let restarted = restart();
+    let refusal = restarted.check(&Secret::new(secret)).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Unauthenticated);
+    tokio::select! {
+        () = restarted.keep_storing_revocations() => unreachable!(),
+        () = eventually(async || restart().unstored.list().is_empty()) => {}
+    }
+    assert!(restarted.catalog.is_revoked(&token.id).await.unwrap());
+    assert!(another_node(cluster, tokens).stops_work(&token.id, "ann", 0).await.unwrap());
 }
