@@ -3,7 +3,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { expect } from "@playwright/test";
-import { button, message, PROGRAM, region, search, signIn, test } from "./harness";
+import { button, firstReply, message, PROGRAM, region, search, signIn, test } from "./harness";
 
 test("a growing run shows all that is saved, after a reload and after a search", async ({
   page,
@@ -81,6 +81,27 @@ test("a revoked token leads to the sign-in form, which says so", async ({ page, 
   await cluster.contrail("token", "revoke", `${line?.split(" ")[0]}`);
   await expect(page.getByLabel("Your token")).toBeVisible();
   await expect(page.getByRole("alert")).toContainText("revoked");
+});
+
+test("a removed reader cannot open an answer again", async ({ page, cluster, echo }) => {
+  const id = await cluster.contrail("upload", echo, "--name", "once-shared");
+  const reply = await firstReply(() =>
+    page.request.post(`${cluster.urls[0]}/v1/queries`, {
+      headers: { Authorization: `Bearer ${cluster.token}` },
+      data: { recording: id, query: { sinks: [{ events: [1, 1] }] } },
+    }),
+  );
+  const query = (await reply.json()).id;
+  await page.goto(`${cluster.urls[0]}/#/queries/${query}`);
+  await signIn(page, cluster.token);
+  await expect(page.getByRole("main").getByRole("heading").first()).toBeVisible();
+  await page.goto(`${cluster.urls[0]}/#/cluster`);
+  await expect(region(page, "Nodes")).toBeVisible();
+  const json = { code: "forbidden", message: "bob is not among the readers" };
+  await page.route(`**/v1/queries/${query}`, (route) => route.fulfill({ status: 403, json }));
+  await page.goBack();
+  await expect(page.getByRole("alert")).toContainText("not among the readers");
+  await expect(page.getByRole("main").getByRole("heading")).toHaveCount(0);
 });
 
 test("a dead node is shown as gone until it is back", async ({ page, cluster }) => {

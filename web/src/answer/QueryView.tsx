@@ -1,5 +1,5 @@
-import { useMutation, useQuery } from "@tanstack/react-query";
-import { type ReactNode, useMemo, useState } from "react";
+import { useMutation, useQuery, useQueryClient } from "@tanstack/react-query";
+import { type ReactNode, useEffect, useMemo, useState } from "react";
 import { adjust, link, useAddress, whole } from "../address";
 import { api, body, IS_LOCAL, type QueryStatus } from "../api/client";
 import { onlyEvent, type Question, questionOf, sentence } from "../api/question";
@@ -36,6 +36,12 @@ export function QueryView({ id }: { id: string }) {
     refetchInterval: ({ state }) =>
       state.data?.state === "running" && pollMilliseconds(state.dataUpdateCount),
   });
+  const cache = useQueryClient();
+  // Each visit asks again, since the user may no longer be a reader.
+  useEffect(
+    () => () => cache.removeQueries({ queryKey: ["status", id], type: "inactive" }),
+    [cache, id],
+  );
   const cancel = useMutation({
     mutationFn: () => body(api.POST("/v1/queries/{id}/cancel", { params })),
     onSuccess: () => request.refetch(),
