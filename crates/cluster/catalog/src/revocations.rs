@@ -48,7 +48,7 @@ impl Catalog {
     /// revocation too, so that no rollback can undo it. Otherwise it stays pending, for any node to store.
     pub async fn revoke(&self, revocation: &Revocation, change: TxnOp) -> Result<bool, Error> {
         let pending = revocation.pending_key();
-        let (mark, _) = self.enter_mark_with(vec![change, TxnOp::put(&*pending, "", None)]).await?;
+        let (mark, _) = self.enter_mark_with(vec![change, revocation.note_as_pending()]).await?;
         let (catalog, own) = (self.clone(), revocation.clone());
         tokio::spawn(async move { catalog.store_revocation(&own).await });
         let until_stored = async {
@@ -149,6 +149,11 @@ impl Catalog {
 }
 
 impl Revocation {
+    /// For the transaction that ends the token. Some node then stores the revocation.
+    pub fn note_as_pending(&self) -> TxnOp {
+        TxnOp::put(self.pending_key(), "", None)
+    }
+
     fn pending_key(&self) -> String {
         format!("{PENDING_REVOCATIONS}{self}")
     }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, RevokedToken, Token};
 use contrail_catalog::{Catalog, TOKENS_VERSION_KEY};
-use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, LOST_KEY, Txn, TxnOp};
 use contrail_settings::{NodeSettings, Secret};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,8 @@ struct TableCopy {
     by_id: Arc<HashMap<String, Entry>>,
     /// The revision of [`TOKENS_VERSION_KEY`].
     version: i64,
+    /// A restore may yet bring tokens that it lacks.
+    awaits_restore: bool,
     /// The copy has every write that was acknowledged before this.
     true_at: Instant,
 }
@@ -176,7 +178,10 @@ impl Tokens {
         let delete = |id: &String| {
             let unchanged = Compare::mod_revision(key(id), CompareOp::Less, copy.version + 1);
             let deletions = [key(id), session_key(id)].map(|key| TxnOp::delete(key, None));
-            TxnOp::txn(Txn::new().when([unchanged]).and_then(deletions))
+            // A backup must not bring back a session that is ended by being forgotten.
+            let sign_out = copy.by_id.get(id).and_then(Entry::sign_out_if_valid);
+            let changes = Vec::from_iter(deletions.into_iter().chain(sign_out));
+            TxnOp::txn(Txn::new().when([unchanged]).and_then(changes))
         };
         let deletions = forgotten.iter().map(delete).collect();
         self.write(&entry, vec![is_new], deletions).await?;
@@ -313,8 +318,11 @@ impl Tokens {
             tokio::time::sleep(left).await;
         }
         let true_at = Instant::now();
-        let version = self.etcd.get(TOKENS_VERSION_KEY).await.map_err(unavailable)?;
-        let version = version.map_or(0, |entry| entry.mod_revision());
+        let gets =
+            Txn::new().and_then([TOKENS_VERSION_KEY, LOST_KEY].map(|key| TxnOp::get(key, None)));
+        let reads = contrail_etcd::reads(&self.etcd.txn(gets).await.map_err(unavailable)?);
+        let version = reads[0].first().map_or(0, KeyValue::mod_revision);
+        let awaits_restore = !reads[1].is_empty();
         let by_id = match old.as_ref().filter(|copy| copy.version == version) {
             Some(unchanged) => unchanged.by_id.clone(),
             None => {
@@ -322,7 +330,12 @@ impl Tokens {
                 Arc::new(self.with_lost_revocations(self.table_of(&stored), old.as_ref()).await?)
             }
         };
-        Ok(self.copy.lock().unwrap().insert(TableCopy { by_id, version, true_at }).clone())
+        Ok(self
+            .copy
+            .lock()
+            .unwrap()
+            .insert(TableCopy { by_id, version, awaits_restore, true_at })
+            .clone())
     }
 
     /// A stored entry for the first administrator replaces that of the settings. A damaged entry

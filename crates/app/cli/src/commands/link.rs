@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use contrail_api::{Follower, Graph, GraphState};
+use contrail_api::{ErrorCode, Follower, Graph, GraphState};
 use contrail_client::Client;
 use contrail_engine::{Engine, QueryId};
 use contrail_node::describe_graph;
@@ -121,7 +121,11 @@ async fn link_on_cluster(
         let Some(link) = &graph.link else { return Ok(graph) };
         say!("The link is saved. `contrail cancel {link}` stops it.");
         let outcome = remote::follow(client.results(link, None), "linking", &mut |_| Ok(())).await;
-        outcome.with_context(|| format!("link {link}"))?;
+        // Its user's token was revoked. If that is this user, the next request is refused too.
+        let error = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref);
+        if error.and_then(contrail_client::Error::code) != Some(ErrorCode::Forbidden) {
+            outcome.with_context(|| format!("link {link}"))?;
+        }
     }
 }
 

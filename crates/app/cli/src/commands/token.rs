@@ -1,6 +1,8 @@
 //! `contrail token`
 
-use anyhow::anyhow;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{anyhow, ensure};
 use contrail_api::{ErrorCode, NewToken, Token, is_same_user};
 use contrail_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -69,7 +71,9 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Action::List { issued_by } => {
             let fits = |token: &&Token| issued_by.as_ref().is_none_or(|by| is_issued_by(token, by));
-            client.tokens().await?.iter().filter(fits).try_for_each(print)
+            let tokens = client.tokens().await?;
+            tokens.iter().filter(fits).try_for_each(print)?;
+            issued_by.map_or(Ok(()), |_| check_issuers_are_known(&tokens))
         }
         Action::Revoke(Selection { id: Some(id), .. }) => {
             check_stored(&revoke(&client, vec![id]).await?)
@@ -80,11 +84,14 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn revoke_all(client: &Client, selection: &Selection) -> anyhow::Result<()> {
     let mut tokens = client.tokens().await?;
+    let completeness =
+        selection.issued_by.as_ref().map_or(Ok(()), |_| check_issuers_are_known(&tokens));
     tokens.retain(|token| {
         selection.user.as_ref().is_some_and(|user| is_same_user(user, &token.user))
             || selection.issued_by.as_ref().is_some_and(|user| is_issued_by(token, user))
     });
     if tokens.is_empty() {
+        completeness?;
         return Err(bad_input(anyhow!("no token fits that name; see `contrail token list`")));
     }
     // The caller's own token goes last, since it is needed for the others.
@@ -92,7 +99,25 @@ async fn revoke_all(client: &Client, selection: &Selection) -> anyhow::Result<()
     let (own, others) = tokens.iter().map(|token| token.id.clone()).partition(|id| *id == own);
     let pending = [revoke(client, others).await?, revoke(client, own).await?].concat();
     tokens.into_iter().try_for_each(|token| print(&Token { revoked: true, ..token }))?;
-    check_stored(&pending)
+    check_stored(&pending).and(completeness)
+}
+
+fn check_issuers_are_known(tokens: &[Token]) -> anyhow::Result<()> {
+    let now = UNIX_EPOCH.elapsed()?.as_secs();
+    let is_unknown = |token: &&Token| {
+        token.issued_by.is_none()
+            && !token.signed_on
+            && !token.revoked
+            && token.expires_unix_seconds > Some(now)
+    };
+    let unknown = Vec::from_iter(tokens.iter().filter(is_unknown).map(|token| &*token.id));
+    ensure!(
+        unknown.is_empty(),
+        "these tokens still work, and version 0.1.0 did not record who issued them; replace each, and \
+         revoke it by its ID: {}",
+        unknown.join(", ")
+    );
+    Ok(())
 }
 
 /// Gives the IDs of the tokens whose revocation is still pending.
@@ -133,4 +158,24 @@ fn print(token: &Token) -> anyhow::Result<()> {
     };
     let (Token { id, user, .. }, expiry) = (token, words::expiry(token));
     output::line(format!("{id}  {standing:13}  until {expiry:20}  {user}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_working_token_with_no_recorded_issuer_is_named() {
+        let old =
+            Token { id: "old".into(), expires_unix_seconds: Some(u64::MAX), ..Token::default() };
+        let tokens = [
+            Token::default(),
+            Token { revoked: true, ..old.clone() },
+            Token { signed_on: true, ..old.clone() },
+            Token { issued_by: Some("ann".into()), ..old.clone() },
+            old,
+        ];
+        check_issuers_are_known(&tokens[..4]).unwrap();
+        assert!(check_issuers_are_known(&tokens).unwrap_err().to_string().ends_with(": old"));
+    }
 }

@@ -82,8 +82,10 @@ async fn no_number_of_claims_opens_a_query_or_a_link_to_a_later_upload(
     bob: &Client,
     copy: &InMemory,
 ) {
+    let administrator = &scene.site.client;
+    let others = [scene.user("dee", &[]).await, scene.user("eve", &[]).await];
     for number in 0..32 {
-        bob.upload(copy, &format!("copy-{number}"), &|_, _| ()).await.unwrap();
+        others[number % 2].upload(copy, &format!("copy-{number}"), &|_, _| ()).await.unwrap();
     }
     let query = bob.submit(&scene.recording.to_string(), &echo(1).0).await.unwrap().id;
     bob.link(scene.recording, Policy::Index).await.unwrap();
@@ -92,11 +94,11 @@ async fn no_number_of_claims_opens_a_query_or_a_link_to_a_later_upload(
     for id in [&query, &link] {
         ended(bob, id).await;
     }
-    let claims = bob.recordings().await.unwrap();
+    let claims = administrator.recordings().await.unwrap();
     assert_eq!(claims.len(), 33);
     for claim in claims {
         let choice = ClaimChoice { claim: Some(claim.claim), ..ClaimChoice::default() };
-        bob.delete_claim(scene.recording, &choice).await.unwrap();
+        administrator.delete_claim(scene.recording, &choice).await.unwrap();
     }
     let cy = scene.user("cy", &[]).await;
     cy.upload(copy, "later", &|_, _| ()).await.unwrap();

@@ -229,10 +229,11 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
     };
     let flood = stream::iter(0..40_000).map(|number| is_refused(&mallory, number));
     assert!(flood.buffered(16).any(async |is_refused| is_refused).await, "all were taken");
-    eventually("the other node knows", async || get(&elsewhere, "/v1/session").await.is_err())
+    eventually("the other node knows", async || get(&elsewhere, "/v1/queries").await.is_err())
         .await;
 
-    get(&ann, "/v1/session").await.unwrap();
+    get(&ann, "/v1/queries").await.unwrap();
+    mallory.session().await.unwrap();
     mallory.cancel(&query).await.unwrap();
     assert_eq!(code(share(&["ann", "cy"]).await), ErrorCode::StoreFull);
     assert_eq!(share(&["ann"]).await.unwrap()[0].readers, ["user:ann"]);

@@ -84,6 +84,28 @@ async fn a_link_outlasts_a_rebuild_of_the_catalog() {
     impatient.recordings().await.unwrap_err();
     write(TxnOp::delete("/contrail/catalog/rebuilder", None)).await;
     assert_eq!(ended(&site.client, &link).await.state, QueryState::Done);
+    whoever_has_joined_a_link_begins_another_if_its_token_is_revoked(&site, id).await;
+}
+
+async fn whoever_has_joined_a_link_begins_another_if_its_token_is_revoked(
+    site: &Site,
+    id: RecordingId,
+) {
+    let (ann, etcd) = (site.token_for("ann").await, connect_to_etcd(site).await);
+    site.through_as(0, &ann.secret).link(id, Policy::Index).await.unwrap();
+    let (key, command) =
+        (format!("/contrail/links/{id}/index"), format!("link {id} --policy index"));
+    let revoke = async {
+        let is_joined = async || etcd.get(&key).await.unwrap().is_none_or(|it| it.version() > 1);
+        eventually("the command has joined", is_joined).await;
+        site.client.revoke_token(&ann.token.id).await.unwrap();
+        let user = async || graph(&site.client, id, Policy::Index).await.user;
+        eventually("it links", async || user().await.as_deref() == Some("administrator")).await;
+    };
+    tokio::select! {
+        () = revoke => {}
+        _ = site.ok(&command, "") => {}
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -206,8 +206,7 @@ impl Excess {
             "/v1/recordings" | "/v1/recordings/{id}" | "/v1/recordings/{id}/claim" => {
                 matches!(*method, Method::GET | Method::PATCH | Method::DELETE)
             }
-            "/v1/queries/{id}/cancel" | READERS_PATTERN => true,
-            "/v1/session" => method == Method::DELETE,
+            "/v1/queries/{id}/cancel" | "/v1/session" | READERS_PATTERN => true,
             _ => pattern.starts_with(UPLOAD_PATTERNS_PREFIX),
         };
         Excess { is_served }

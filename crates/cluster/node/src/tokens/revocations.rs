@@ -72,7 +72,12 @@ impl Tokens {
     ) -> Result<Option<RevokedToken>, ApiError> {
         let hash = secret.hash();
         let entry = self.copy().and_then(|copy| copy.by_id.get(&hash[..ID_LENGTH]).cloned());
-        let Some(entry) = entry.filter(|entry| entry.hash == hash) else { return Ok(None) };
+        let Some(entry) = entry.filter(|entry| entry.hash == hash) else {
+            let reason = "etcd has lost data, and this token cannot be ended until an operator has \
+                          restored that, or accepted the loss";
+            let may_return = self.copy().is_some_and(|copy| copy.awaits_restore);
+            return if may_return { Err(unavailable(reason)) } else { Ok(None) };
+        };
         Ok(Some(self.describe_revoked(entry.token).await?).filter(|revoked| revoked.pending))
     }
 
@@ -109,6 +114,10 @@ impl TableCopy {
 }
 
 impl Entry {
+    pub(super) fn sign_out_if_valid(&self) -> Option<TxnOp> {
+        self.why_ended().is_none().then(|| self.revocation().note_as_pending())
+    }
+
     fn revocation(&self) -> Revocation {
         let revoked_at = self.revoked_unix_milliseconds.unwrap_or(0);
         Revocation {

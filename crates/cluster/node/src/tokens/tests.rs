@@ -375,3 +375,19 @@ async fn a_revocation_without_the_store_outlasts_a_rollback_and_its_nodes_restar
     assert!(restarted.catalog.is_revoked(&token.id).await.unwrap());
     assert!(another_node(cluster, tokens).stops_work(&token.id, "ann", 0).await.unwrap());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_session_ends_without_a_revocation_while_a_backup_can_bring_it_back() {
+    let (_cluster, tokens) = &start().await;
+    let oldest = session_of_ann(tokens, 3600).await;
+    for _ in 0..SESSIONS_PER_USER_MAX {
+        session_of_ann(tokens, 7200).await;
+    }
+    assert!(tokens.catalog.has_pending_revocation(&oldest.token.id).await.unwrap());
+
+    let unknown = Secret::generate();
+    assert!(tokens.pending_revocation(&unknown).await.unwrap().is_none());
+    tokens.etcd.txn(Txn::new().and_then([TxnOp::put(LOST_KEY, "", None)])).await.unwrap();
+    tokens.list().await.unwrap();
+    assert_eq!(tokens.pending_revocation(&unknown).await.unwrap_err().code, ErrorCode::Unavailable);
+}

@@ -1,0 +1,13 @@
+# B6. Revoking one user's token failed another's `contrail link`
+
+**Found by** the tester of the operator's tools, in the second pass.
+
+**How it showed.** Bob had joined Ann's link. Her token was revoked, and his command exited with 1.
+
+**Cause.** A link has one token, and nobody began another for those who had joined.
+
+**Fix.** The command asks again if the link fails as `forbidden`.
+
+**Cost.** The new link begins from the start. A program that uses HTTP must repeat its `PUT` itself.
+
+**Tests.** The second part of `a_link_outlasts_a_rebuild_of_the_catalog`.
