@@ -94,14 +94,14 @@ test("a removed reader cannot open an answer again", async ({ page, cluster, ech
   const query = (await reply.json()).id;
   await page.goto(`${cluster.urls[0]}/#/queries/${query}`);
   await signIn(page, cluster.token);
-  await expect(page.getByRole("main").getByRole("heading").first()).toBeVisible();
+  await expect(page.getByRole("heading", { level: 1 })).toBeVisible();
   await page.goto(`${cluster.urls[0]}/#/cluster`);
   await expect(region(page, "Nodes")).toBeVisible();
   const json = { code: "forbidden", message: "bob is not among the readers" };
   await page.route(`**/v1/queries/${query}`, (route) => route.fulfill({ status: 403, json }));
   await page.goBack();
   await expect(page.getByRole("alert")).toContainText("not among the readers");
-  await expect(page.getByRole("main").getByRole("heading")).toHaveCount(0);
+  await expect(page.getByRole("heading", { level: 1 })).toHaveCount(0);
 });
 
 test("a dead node is shown as gone until it is back", async ({ page, cluster }) => {
