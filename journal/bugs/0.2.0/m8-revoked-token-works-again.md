@@ -19,3 +19,4 @@ The commands of earlier releases take 202 for 200, and so does the page's sign-o
 **Tests.** In the catalog's `trust.rs`, `a_revocation_needs_no_store_and_another_node_stores_it_later`. In the node, `a_revocation_without_the_store_outlasts_a_rollback_and_its_nodes_restart`,
 which replaces the first fix's `a_pending_revocation_that_etcd_loses_is_stored_by_its_node`.
 `a_revoked_token_stays_revoked_after_a_rollback_and_an_old_backup` is strict again: it delays the store, goes only by the reply, and rolls etcd back at once.
+Its second reader saw that the node's memory alone would pass it, and the test of the status too. Both now also ask a new node.

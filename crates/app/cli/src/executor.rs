@@ -22,6 +22,9 @@ static BUNDLED_PROGRAM: LazyLock<Option<File>> = LazyLock::new(|| {
     let is_loaded = std::env::current_exe().ok()?.ends_with(LOADER);
     File::open(bundle().filter(|_| is_loaded)?.join("libexec/contrail")).ok()
 });
+/// Its links are followed at the start too, since an upgrade may point them elsewhere.
+static START_SCRIPT: LazyLock<Option<PathBuf>> =
+    LazyLock::new(|| bundle()?.join("bin/contrail").canonicalize().ok());
 
 /// Returns false at once, unless the process was started as an executor.
 pub(crate) fn serve_if_asked() -> bool {
@@ -41,6 +44,7 @@ pub(crate) fn serve_if_asked() -> bool {
         contrail_engine::serve_with(contrail_executor::enter(), &inspectors);
     }
     LazyLock::force(&BUNDLED_PROGRAM);
+    LazyLock::force(&START_SCRIPT);
     is_asked
 }
 
@@ -66,7 +70,8 @@ pub(crate) fn launcher() -> anyhow::Result<Launcher> {
     let interpret = contrail_engine::is_native_code_off().then_some(INTERPRET);
     let arguments = [ARGUMENT, EDITION].into_iter().chain(interpret);
     let Some((bundle, program)) = bundle().zip(BUNDLED_PROGRAM.as_ref()) else {
-        return Ok(Launcher::this_program(arguments));
+        let Some(program) = start_script() else { return Ok(Launcher::this_program(arguments)) };
+        return Ok(Launcher::Process { program, arguments: arguments.map(Into::into).collect() });
     };
     let program = format!("/proc/{}/fd/{}", std::process::id(), program.as_raw_fd());
     let for_loader: [OsString; 3] =
@@ -77,7 +82,7 @@ pub(crate) fn launcher() -> anyhow::Result<Launcher> {
 
 /// What starts this program, if it is in a bundle.
 pub(crate) fn start_script() -> Option<PathBuf> {
-    bundle().map(|bundle| bundle.join("bin/contrail"))
+    START_SCRIPT.clone()
 }
 
 fn bundle() -> Option<PathBuf> {

@@ -205,6 +205,8 @@ impl Catalog {
         }
         if job.is_recovery {
             sleep(CACHES_EXPIRE_AFTER).await;
+            // A mark that was on its way to the store would otherwise pass for a second loss.
+            self.compare_marks().await?;
         }
         let later_losses_count = vec![TxnOp::delete(LOSS_NOTED_KEY, None)];
         if self.save_job(job, |job| job.progress.is_running = false, later_losses_count).await? {

@@ -9,6 +9,7 @@ use object_store::memory::InMemory;
 
 use crate::access::connect_to_etcd;
 use crate::api::code;
+use crate::audit::destroy_machine;
 use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
 use crate::strangers::trusting;
 
@@ -44,6 +45,13 @@ impl Snapshot {
 async fn revoke(site: &Site, token: &str) {
     let is_safe = async || !site.client.revoke_token(token).await.unwrap().pending;
     eventually("the revocation is acknowledged", is_safe).await;
+}
+
+/// A node remembers the revocations that it has seen, and its successor has seen none.
+async fn replace_node(site: &Site) {
+    destroy_machine(site, 0);
+    site.on(&["node-0"], TestCluster::begin_start);
+    eventually("the new node answers", async || site.client.cluster().await.is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -95,6 +103,8 @@ async fn a_revoked_token_stays_revoked_after_a_rollback_and_an_old_backup() {
     tokio::join!(delay_store, revoke_and_roll_back);
     let assert_only_valid_works = async || {
         assert_eq!(code(revoked.recordings().await), ErrorCode::Unauthenticated);
+        replace_node(&site).await;
+        assert_eq!(code(revoked.recordings().await), ErrorCode::Unauthenticated);
         valid.recordings().await.unwrap();
     };
     assert_only_valid_works().await;
@@ -123,6 +133,7 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
     assert_eq!(code(revoked.cluster().await), ErrorCode::Unauthenticated);
     let is_noticed = async || etcd.get(contrail_etcd::LOST_KEY).await.unwrap().is_some();
     eventually("the loss is noticed", is_noticed).await;
+    replace_node(&site).await;
     // The pruning of marks may have noticed it first, and the node then goes by its last look for up to a second.
     let impatient = valid.clone().with_retry_timeout(Duration::ZERO);
     let is_recovering =
