@@ -8,7 +8,7 @@ use contrail_launcher::testing::TestCluster;
 use object_store::memory::InMemory;
 
 use crate::access::connect_to_etcd;
-use crate::api::code;
+use crate::api::{code, get};
 use crate::audit::destroy_machine;
 use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
 use crate::strangers::trusting;
@@ -70,6 +70,12 @@ async fn the_first_list_after_a_rollback_or_a_loss_of_etcd_is_whole() {
         assert_eq!(site.client.recordings().await.unwrap(), acknowledged);
         assert_eq!(code(site.client.status(&query).await), ErrorCode::UnknownQuery);
     }
+
+    let snapshot = Snapshot::take(&etcd).await;
+    let newest = site.record_echo(3).await;
+    let acknowledged = site.client.recordings().await.unwrap();
+    snapshot.restore(&etcd).await;
+    assert!(get(&site.client, "/v1/recordings/test").await.unwrap().contains(&newest));
 
     let damage =
         TxnOp::put(format!("/contrail/catalog/uploads/{}", acknowledged[0].claim), "{", None);
