@@ -6,7 +6,8 @@
 
 **Cause.** A link has one token, and nobody began another for those who had joined.
 
-**Fix.** The command asks again if the link fails as `forbidden`.
+**Fix.** The command asks again if the link fails as `forbidden`. That alone passed the test twice and then failed it: the `PUT` watches the link for a moment, and passed its failure on.
+It now answers 503, and so is repeated.
 
 **Cost.** The new link begins from the start. A program that uses HTTP must repeat its `PUT` itself.
 

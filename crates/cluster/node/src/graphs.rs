@@ -128,7 +128,9 @@ pub(crate) async fn link_graph(
         }
         if let Some(error) = link.error {
             service.check_exists(id).await?;
-            return Err(error);
+            // The revoked token may be another's, and a repeat then begins the caller's own link.
+            let is_revoked = error.code == contrail_api::ErrorCode::Forbidden;
+            return Err(if is_revoked { unavailable(error.message) } else { error });
         }
     }
     match service.engine().graph(id, policy).await.map_err(api_error)? {
