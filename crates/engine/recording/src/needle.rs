@@ -69,7 +69,7 @@ struct Matches {
     recording: Recording,
     side: Side,
     selector: Selector,
-    expression: Regex,
+    needle: Needle,
     /// The filters, and the hashes of the words that a match must have.
     words: Option<(WordFilters, Vec<u64>)>,
     /// The blocks whose filters have not been read, last first.
@@ -108,10 +108,7 @@ impl Needle {
         if !characters.contains(is_word_character) {
             return Err("a search for whole words needs a text with a letter or a digit".into());
         }
-        let edges =
-            [characters.starts_with(is_word_character), characters.ends_with(is_word_character)];
-        let [start, end] = edges.map(|is_in_word| if is_in_word { r"\b" } else { "" });
-        let expression = compile(&format!("{start}{}{end}", escaped(text)), ignores_case)?;
+        let expression = compile(&escaped(text), ignores_case)?;
         // The long s and the Kelvin sign match ASCII letters, which would lengthen the filters' words.
         let can_filter = !characters.contains(['\u{17f}', '\u{212a}']);
         let hashes = if can_filter { words::telling_words(text) } else { Vec::new() };
@@ -140,9 +137,8 @@ impl Needle {
     pub fn is_in(&self, bytes: &[u8]) -> bool {
         match self {
             Needle::Text(text) => memchr::memmem::find(bytes, text).is_some(),
-            Needle::Expression(expression) | Needle::Words(Words { expression, .. }) => {
-                expression.is_match(bytes)
-            }
+            Needle::Expression(expression) => expression.is_match(bytes),
+            Needle::Words(words) => words.runs_in(bytes).next().is_some(),
         }
     }
 
@@ -150,7 +146,8 @@ impl Needle {
     pub fn runs_in<'a>(&'a self, bytes: &'a [u8]) -> Box<dyn Iterator<Item = Range> + 'a> {
         match self {
             Needle::Text(text) => Box::new(occurrences(text, bytes)),
-            Needle::Expression(expression) | Needle::Words(Words { expression, .. }) => {
+            Needle::Words(words) => Box::new(words.runs_in(bytes)),
+            Needle::Expression(expression) => {
                 let found = expression.find_iter(bytes).filter(|found| !found.is_empty());
                 Box::new(
                     found.map(|it| Range { first: it.start() as u64, last: it.end() as u64 - 1 }),
@@ -158,6 +155,31 @@ impl Needle {
             }
         }
     }
+}
+
+impl Words {
+    /// The edges are checked here, since the library's `\b` misreads bytes that are in no character.
+    fn runs_in<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Range> + 'a {
+        let mut from = 0;
+        std::iter::from_fn(move || {
+            loop {
+                let found = self.expression.find_at(bytes, from)?;
+                if !splits_word(bytes, found.start()) && !splits_word(bytes, found.end()) {
+                    from = found.end();
+                    return Some(Range { first: found.start() as u64, last: from as u64 - 1 });
+                }
+                from = found.start() + 1;
+            }
+        })
+    }
+}
+
+fn splits_word(bytes: &[u8], at: usize) -> bool {
+    const CHARACTER_BYTES_MAX: usize = 4;
+    let before = &bytes[at.saturating_sub(CHARACTER_BYTES_MAX)..at];
+    let after = &bytes[at..bytes.len().min(at + CHARACTER_BYTES_MAX)];
+    String::from_utf8_lossy(before).ends_with(is_word_character)
+        && String::from_utf8_lossy(after).starts_with(is_word_character)
 }
 
 impl Default for Needle {
@@ -179,7 +201,7 @@ impl Recording {
                 Box::new(self.events(side, selector).map(|event| event.map(Hit::from)))
             }
             Needle::Text(text) => Box::new(self.search(side, selector, text)),
-            Needle::Expression(expression) | Needle::Words(Words { expression, .. }) => {
+            Needle::Expression(_) | Needle::Words(_) => {
                 let blocks = self.contents().log(side).index.iter().rev();
                 let fits =
                     |block: &&Block| selector.terms.iter().any(|it| block.summary.may_fit(it));
@@ -193,7 +215,7 @@ impl Recording {
                     recording: self.clone(),
                     side,
                     selector: selector.clone(),
-                    expression: expression.clone(),
+                    needle: needle.clone(),
                     words,
                     unsifted: blocks.filter(fits).copied().collect(),
                     waiting: VecDeque::new(),
@@ -266,7 +288,7 @@ impl Matches {
         let (recording, side) = (self.recording.clone(), self.side);
         let terms = self.selector.terms.iter().filter(|term| term.events.overlaps(numbers));
         let selector = Selector { terms: terms.copied().collect::<Vec<Term>>() };
-        let (expression, storage) = (self.expression.clone(), recording.storage().clone());
+        let (needle, storage) = (self.needle.clone(), recording.storage().clone());
         self.recording.storage().spawn(async move {
             let core = CORES.acquire().await;
             let scan = storage.compute(move || {
@@ -285,9 +307,7 @@ impl Matches {
                     if !offsets.is_empty() || filter.is_some() {
                         let bytes = bytes.of(&event)?;
                         filter.iter_mut().for_each(|filter| filter.add(bytes));
-                        found.extend(
-                            (!offsets.is_empty() && expression.is_match(bytes)).then_some(event),
-                        );
+                        found.extend((!offsets.is_empty() && needle.is_in(bytes)).then_some(event));
                     }
                 }
                 Ok((found, filter))

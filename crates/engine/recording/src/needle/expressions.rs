@@ -17,7 +17,7 @@ const CACHE_BYTES_MAX: usize = 2 << 20;
 /// a class's states is active at a time, so this holds for the expression with tiny classes in place of its own.
 const SKELETON_BYTES_MAX: usize = 128 << 10;
 
-/// The parts of an expression that match one character, in order.
+/// The parts of an expression that match one character or the edge of a word, in order.
 #[derive(Default)]
 struct Atoms(Vec<(Span, Names)>);
 
@@ -27,6 +27,8 @@ enum Names {
     Nothing,
     Characters,
     Bytes,
+    /// It is `\b`.
+    Boundary,
 }
 
 /// Compiles what a user has typed. `\xc8` is a byte. `.`, and any class that leaves out only some of
@@ -40,6 +42,8 @@ pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Regex, St
     let skeleton = atoms.replace_in(written, |_, _| "[02]".into());
     compile_within(SKELETON_BYTES_MAX, &skeleton, ignores_case)?;
     let with_bytes = |atom: &str, names| match names {
+        // The library's Unicode `\b` takes a stray byte from 0x80 to 0xbf for a part of the letter before it.
+        Names::Boundary => format!("(?:{atom}|(?-u:{atom}))"),
         Names::Bytes => format!("(?-u:{atom})"),
         Names::Nothing if takes_letters_and_signs(atom) => format!(r"(?:{atom}|(?-u:[\x80-\xff]))"),
         _ => atom.into(),
@@ -107,6 +111,7 @@ impl ast::Visitor for Atoms {
             Ast::Literal(literal) if Names::of(literal) == Names::Bytes => Names::Bytes,
             Ast::Dot(_) | Ast::ClassPerl(_) | Ast::ClassBracketed(_) => Names::Nothing,
             Ast::ClassUnicode(_) => Names::Characters,
+            Ast::Assertion(it) if it.kind == ast::AssertionKind::WordBoundary => Names::Boundary,
             _ => return Ok(()),
         };
         self.0.push((*part.span(), names));
@@ -153,6 +158,7 @@ mod tests {
             (r"[\x00-\xc9]+", b"\xff\x01\xc8", b"\x01\xc8"),
             (r"a.*z", b"a\xff\xc8z", b"a\xff\xc8z"),
             (r"=[^;]+;\S+", b"=M\xfcller;\xe9 ", b"=M\xfcller;\xe9"),
+            (r"\balice\b", b"\xa8customer\xa5alice\xa2id", b"alice"),
             (r"(?-u)^.", "ü".as_bytes(), b"\xc3"),
         ] {
             let found = regular_expression(written, true).unwrap().find(event);
@@ -168,6 +174,9 @@ mod tests {
             ("москва", "г. Москва".as_bytes(), true),
             ("москва", "Москвах".as_bytes(), false),
             ("ller", "Müller".as_bytes(), false),
+            ("alice", b"\xa8customer\xa5alice\xa2id", true),
+            ("köln", b"\xa4city\xa5k\xc3\xb6ln\xa2id", true),
+            ("a-a", b"ba-a-a", true),
             ("id-7", b"\xffID-7\xc8", true),
         ] {
             let needle = Needle::whole_words(text.as_bytes(), true).unwrap();
