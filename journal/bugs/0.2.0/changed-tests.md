@@ -27,3 +27,6 @@ A model that wrote none of these changes read them all, from `b8f591c0` to `ffc0
 | The fault campaign | It adds read errors, bad sectors, slow disks, cut links and a host of unequal size. No check changed. | Stricter. |
 | `a_later_upload_of_a_deleted_run_leaves_its_queries_with_their_users`, `a_stream_ends_when_its_reader_is_removed`, `only_its_user_reads_a_query_of_a_deleted_recording`, `a_link_outlasts_a_rebuild_of_the_catalog`, `a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept`, `a_stored_flow_outlives_the_lengths_that_it_names`, `nginx_serves_files_and_proxies_and_a_header_is_traced_to_its_line`, `a_count_in_another_unit_than_nanoseconds_is_refused`, `numbers.cpp`, and tests of flows' completeness, of a stopped recorder and of the guard's rules | More cases or assertions. | Stricter. |
 | Tests of the spool's ledger, backups, the guard's disks, flipped keys, stored answers, a hanging disk, the query store, tokens, the audit log, the engine's files and tasks, ports, pictures and alert rules | They follow a new signature or text, or share a set-up. | As strict. |
+
+The five tests that are called looser above were then tightened as the verdicts propose, and another model that wrote none of them read those changes.
+Redis's bound also allows 200 readings a second, for its timers.
