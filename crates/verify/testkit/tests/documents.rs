@@ -41,6 +41,7 @@ fn the_known_issues_name_the_test_of_each_open_bug() {
     for source in sources {
         for (at, _) in source.text.match_indices("open_bug(") {
             let last_test = source.text[..at].rsplit("#[test]").next().unwrap();
+            let last_test = last_test.rsplit("#[tokio::test").next().unwrap();
             let test = last_test.split_once("fn ").unwrap().1.split('(').next().unwrap();
             assert!(page.contains(&format!("`{test}`")), "docs/known-issues.md lacks `{test}`");
         }
