@@ -20,11 +20,12 @@ use futures::TryFutureExt;
 use moka::future::Cache;
 
 use crate::Node;
-use crate::audit::CLAIMS_MAX;
 use crate::http::recordings::{refusal, saved};
 use crate::rollbacks::EtcdCheck;
 
 const EVERYONE: &str = "everyone";
+/// A query remembers at most so many claims. To leave one out can only cost its readers the query.
+pub(crate) const QUERY_CLAIMS_MAX: usize = 128;
 const READERS_MAX: usize = 64;
 const READER_BYTES_MAX: usize = 200;
 /// How long a node trusts that a token may read a recording, and so how long a change can take.
@@ -67,7 +68,7 @@ impl RecordingRight {
 pub(crate) struct Origin {
     pub(crate) recording: RecordingId,
     pub(crate) user: String,
-    /// Up to [`CLAIMS_MAX`] of those that held the recording when the query was asked. A query of
+    /// Up to [`QUERY_CLAIMS_MAX`] of those that held the recording when the query was asked. A query of
     /// version 0.1.0 has none, and nor has a link of 0.2.0.
     pub(crate) claims: Vec<UploadId>,
     pub(crate) asked_unix_seconds: u64,
@@ -86,10 +87,6 @@ impl Origin {
 
     fn knows(&self, claim: UploadId) -> bool {
         self.claims.contains(&claim) || self.granted_by == Some(claim)
-    }
-
-    fn knows_all_claims(&self) -> bool {
-        (1..CLAIMS_MAX).contains(&self.claims.len())
     }
 }
 
@@ -162,12 +159,10 @@ impl Node {
         if folders.iter().any(|&folder| origin.knows(folder)) {
             return Ok(false);
         }
-        // A claim that the query may have left out counts only if its upload began first.
-        let is_older = |entry: Entry| match entry.label.uploaded_unix_seconds {
-            began if origin.claims.is_empty() => began <= origin.asked_unix_seconds,
-            began => began < origin.asked_unix_seconds,
-        };
-        for &folder in folders.iter().filter(|_| !origin.knows_all_claims()) {
+        // A record of an earlier release may name no claim. Those count whose uploads began first.
+        let is_older =
+            |entry: Entry| entry.label.uploaded_unix_seconds <= origin.asked_unix_seconds;
+        for &folder in folders.iter().filter(|_| origin.claims.is_empty()) {
             if self.storage.catalog.entry(folder).await.map_err(refusal)?.is_some_and(is_older) {
                 return Ok(false);
             }

@@ -87,6 +87,13 @@ async fn no_number_of_claims_opens_a_query_or_a_link_to_a_later_upload(
     for number in 0..32 {
         others[number % 2].upload(copy, &format!("copy-{number}"), &|_, _| ()).await.unwrap();
     }
+    // His upload begins in an earlier second than the query, and is resumed after the deletion.
+    let cy = scene.user("cy", &[]).await;
+    let upload = json!({"name": "later", "recording": scene.recording.to_string()});
+    let begin = cy
+        .json::<serde_json::Value>(|node| node.request(Method::POST, "/v1/uploads").json(&upload));
+    begin.await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     let query = bob.submit(&scene.recording.to_string(), &echo(1).0).await.unwrap().id;
     bob.link(scene.recording, Policy::Index).await.unwrap();
     let links = QueryFilter { kind: Some(JobKind::Link), ..QueryFilter::default() };
@@ -100,7 +107,6 @@ async fn no_number_of_claims_opens_a_query_or_a_link_to_a_later_upload(
         let choice = ClaimChoice { claim: Some(claim.claim), ..ClaimChoice::default() };
         administrator.delete_claim(scene.recording, &choice).await.unwrap();
     }
-    let cy = scene.user("cy", &[]).await;
     cy.upload(copy, "later", &|_, _| ()).await.unwrap();
     for id in [&query, &link] {
         assert_eq!(code(cy.status(id).await), ErrorCode::Forbidden);

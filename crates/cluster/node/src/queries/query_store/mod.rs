@@ -33,7 +33,7 @@ use super::failures::{Advance, FailureHistory};
 use super::record::{Job, Record, Share};
 use super::sinks::Division;
 use super::state::State;
-use crate::audit::CLAIMS_MAX;
+use crate::access::QUERY_CLAIMS_MAX;
 use crate::group_commit::Change;
 use crate::metrics::FailureCounts;
 use crate::stored::{decode, encode, unavailable};
@@ -52,6 +52,8 @@ const DID_NOT_FIT: &str = "over_budget";
 const PINS_PER_BATCH: usize = 100;
 /// So many of a flow's growing lengths are checked as it is saved. The others were the newest a moment ago.
 const CHECKED_LENGTHS_MAX: usize = 20;
+/// So many of a quick query's claims are checked as it is saved. To name one that has gone does no harm.
+const CHECKED_CLAIMS_MAX: usize = 32;
 /// What making a page may need: each record is read, parsed and written again.
 pub(crate) const PAGE_MEMORY_BYTES: u64 = 24 << 20;
 
@@ -101,7 +103,7 @@ pub(super) struct Preconditions {
     revision: i64,
 }
 
-/// Up to [`CLAIMS_MAX`] of those that hold a recording. Without any, it does not exist.
+/// Up to [`QUERY_CLAIMS_MAX`] of those that hold a recording. Without any, it does not exist.
 #[derive(Clone)]
 pub(super) struct Claims {
     pub(super) folders: Vec<UploadId>,
@@ -249,7 +251,7 @@ impl QueryStore {
         let gets = [
             TxnOp::get(record.idempotency_key.as_str(), None),
             TxnOp::get(running_prefix(&record.user), Some(GetOptions::new().with_prefix())),
-            contrail_catalog::get_claims(record.recording(), CLAIMS_MAX),
+            contrail_catalog::get_claims(record.recording(), QUERY_CLAIMS_MAX),
         ];
         let response = self.txn(Txn::new().and_then(gets)).await?;
         let [key_entry, running, claims] = found(&response);
@@ -590,8 +592,8 @@ pub(super) fn create_done(
 ) -> Change {
     let (idempotency_key, encoded) = (record.idempotency_key.as_str(), encode(record));
     let bytes = encoded.len() + stored.map_or(0, |stored| stored.index.len());
-    let mut conditions =
-        contrail_catalog::has_claims(record.recording(), &claims.folders, claims.revision);
+    let checked = &claims.folders[..claims.folders.len().min(CHECKED_CLAIMS_MAX)];
+    let mut conditions = contrail_catalog::has_claims(record.recording(), checked, claims.revision);
     conditions.push(Compare::version(idempotency_key, CompareOp::Equal, 0));
     let mut changes = vec![
         TxnOp::put(key(QUERIES, id), encoded, None),
