@@ -2,8 +2,8 @@ import { useQueryClient } from "@tanstack/react-query";
 import { useEffect, useRef, useState } from "react";
 import { adjust, go, link, unescaped, useAddress } from "./address";
 import { QueryView } from "./answer/QueryView";
-import { api } from "./api/client";
-import { setToken, useToken } from "./api/token";
+import { signOut } from "./api/signOut";
+import { useToken } from "./api/token";
 import { useKeys } from "./keys";
 import { ClusterView } from "./lists/ClusterView";
 import { QueriesView } from "./lists/QueryTable";
@@ -61,11 +61,6 @@ function Header({ section, showsBytes }: { section: string; showsBytes: boolean 
     await navigator.clipboard.writeText(location.href);
     setCopied(true);
     setTimeout(() => setCopied(false), COPIED_MILLISECONDS);
-  };
-  const signOut = async () => {
-    // The browser forgets the token even if no node can be told.
-    await api.DELETE("/v1/session").catch(() => {});
-    setToken(null);
   };
   useKeys({
     ...Object.fromEntries(SECTIONS.map((name, index) => [index + 1, () => go(link(`/${name}`))])),

@@ -151,6 +151,13 @@ test("a link opens after signing on, and only for the recording's readers", asyn
   await button(ann, "Sign out").click();
   await expect(button(ann, "Sign in with your company account")).toBeVisible();
   expect(await company.administer("token", "list")).toMatch(/revoked .* ann@example.com/);
+  const pending = { status: 503, json: { code: "unavailable", message: "it is pending" } };
+  await bob.route("**/v1/session", (route) => route.fulfill(pending));
+  await button(bob, "Sign out").click();
+  await expect(bob.getByRole("alert")).toContainText("has not yet confirmed its end");
+  await bob.unroute("**/v1/session");
+  await expect(bob.getByRole("alert")).toBeHidden();
+  expect(await company.administer("token", "list")).toMatch(/revoked .* bob@example.com/);
   const log = await company.administer("audit", "--recording", id);
   expect(log).toMatch(/ann@example.com {2}200 {2}GET \/v1\/recordings\/\w+\/events/);
   expect(log).toMatch(/bob@example.com {2}403/);

@@ -9,9 +9,6 @@ export const token = () => localStorage.getItem(KEY);
 
 let refusal: string | undefined;
 
-/** What the server said of the token that this tab had, if it refused that. */
-export const tokenRefusal = () => refusal;
-
 export function setToken(secret: string | null, reason?: string) {
   refusal = reason;
   if (secret === null) localStorage.removeItem(KEY);
@@ -26,3 +23,6 @@ function subscribe(notify: () => void) {
 }
 
 export const useToken = () => useSyncExternalStore(subscribe, token);
+
+/** What the server said of the token that this tab had, if it refused that or has yet to end it. */
+export const useTokenRefusal = () => useSyncExternalStore(subscribe, () => refusal);

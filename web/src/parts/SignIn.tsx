@@ -1,7 +1,7 @@
 import { useMutation, useQuery } from "@tanstack/react-query";
 import { api, body, failureOf } from "../api/client";
 import { beginSignOn, returnFromProvider } from "../api/signOn";
-import { setToken, tokenRefusal } from "../api/token";
+import { setToken, useTokenRefusal } from "../api/token";
 import { capitalized } from "../words";
 
 /** It leaves the address alone, so a colleague's link opens as soon as the token is in. */
@@ -19,7 +19,8 @@ export function SignIn() {
   });
   const hasProvider = provider.error && failureOf(provider.error).code !== "unknown_route";
   const problem = check.error ?? signOn.error ?? (hasProvider ? provider.error : null);
-  const reason = problem ? failureOf(problem).message : tokenRefusal();
+  const refusal = useTokenRefusal();
+  const reason = problem ? failureOf(problem).message : refusal;
   if (signOn.isPending) return null;
   return (
     <form

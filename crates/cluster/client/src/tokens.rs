@@ -1,8 +1,8 @@
 //! Signing on, managing tokens, and reading the audit log.
 
 use contrail_api::{
-    AuditFilter, AuditPage, DeviceAuthorization, IssuedToken, NewToken, RevokedToken, SignOnGrant,
-    SignOnOutcome, Token, TokenList,
+    ACCEPTS_PENDING, AuditFilter, AuditPage, DeviceAuthorization, IssuedToken, NewToken,
+    RevokedToken, SignOnGrant, SignOnOutcome, Token, TokenList,
 };
 
 use crate::{Client, Error, Method};
@@ -22,7 +22,7 @@ impl Client {
     }
 
     pub async fn end_session(&self) -> Result<RevokedToken, Error> {
-        self.json(|node| node.request(Method::DELETE, "/v1/session")).await
+        self.revoke("/v1/session").await
     }
 
     pub async fn audit(&self, filter: &AuditFilter) -> Result<AuditPage, Error> {
@@ -39,6 +39,11 @@ impl Client {
     }
 
     pub async fn revoke_token(&self, id: &str) -> Result<RevokedToken, Error> {
-        self.json(|node| node.request(Method::DELETE, &format!("/v1/tokens/{id}"))).await
+        self.revoke(&format!("/v1/tokens/{id}")).await
+    }
+
+    async fn revoke(&self, path: &str) -> Result<RevokedToken, Error> {
+        let (name, value) = ACCEPTS_PENDING;
+        self.json(|node| node.request(Method::DELETE, path).header(name, value)).await
     }
 }

@@ -52,7 +52,9 @@ pub use recordings::{
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;
-pub use tokens::{IssuedToken, NewToken, RevokedToken, Token, TokenList, is_same_user};
+pub use tokens::{
+    ACCEPTS_PENDING, IssuedToken, NewToken, RevokedToken, Token, TokenList, is_same_user,
+};
 pub use views::{
     AnswerPage, AnswerPageRequest, Cell, EventPage, EventSearch, EventSide, Excerpt,
     ExcerptRequest, Lane, ManyEventsPage, ManyEventsSearch, Panel, Passage, Picture,

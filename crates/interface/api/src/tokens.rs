@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The header by which a client says that it can tell a pending revocation from a safe one.
+pub const ACCEPTS_PENDING: (&str, &str) = ("prefer", "respond-async");
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {

@@ -98,6 +98,17 @@ async fn a_revoked_token_stays_revoked_after_a_rollback_and_an_old_backup() {
     assert_eq!(code(revoked.session().await), ErrorCode::Unauthenticated);
     assert!(revoked.revoke_token(&tokens[0].token.id).await.unwrap().pending);
     assert_eq!(code(revoked.revoke_token(&tokens[1].token.id).await), ErrorCode::Unauthenticated);
+    // Scripts and earlier releases take any 2xx for done.
+    let url = format!("{}/v1/tokens/{}", site.settings_for(0).nodes[0], tokens[0].token.id);
+    for secret in [site.settings_for(0).token.reveal(), &tokens[0].secret] {
+        let is_called_pending = async || {
+            let request = trusting(&site).build().unwrap().delete(&url);
+            let reply = request.bearer_auth(secret).send().await.unwrap();
+            assert_eq!(reply.status(), reqwest::StatusCode::SERVICE_UNAVAILABLE);
+            reply.text().await.unwrap().contains("is pending")
+        };
+        eventually("the reply says why", is_called_pending).await;
+    }
     let delay_store = async {
         tokio::time::sleep(Duration::from_secs(2)).await;
         site.on(GATEWAYS, TestCluster::resume);

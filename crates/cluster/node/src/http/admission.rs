@@ -142,7 +142,7 @@ pub(super) async fn admit(
         Err(refusal) if is_revocation(&request) && refusal.code == ErrorCode::Unauthenticated => {
             let pending = service.pending_revocation(&secret).await?;
             let repeated = pending.filter(|it| revokes_own(&request, &it.token));
-            return repeated.map(reply_to_revocation).ok_or(refusal);
+            return repeated.map(|it| reply_to_revocation(it, request.headers())).ok_or(refusal);
         }
         outcome => outcome?,
     };

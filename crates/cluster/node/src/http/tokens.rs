@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use contrail_api::{ApiError, IssuedToken, NewToken, RevokedToken, Token, TokenList};
+use contrail_api::{
+    ACCEPTS_PENDING, ApiError, IssuedToken, NewToken, RevokedToken, Token, TokenList,
+};
 use utoipa_axum::routes;
 
 use super::Routes;
 use super::audit::AuditNote;
 use super::extract::{Administrator, Caller, JsonBody, Path};
 use crate::Node;
+use crate::stored::unavailable;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -48,7 +51,8 @@ async fn list_tokens(
 
 /// Revokes a token. Within two seconds no node accepts it. For administrators.
 ///
-/// 202 means that the store lacks the revocation, so a rollback of etcd could undo it. Repeat until 200.
+/// While the store lacks the revocation, a rollback of etcd could undo it. The reply is then 503, or 202
+/// with `Prefer: respond-async`. Repeat until 200.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
     responses((status = OK, body = RevokedToken), (status = ACCEPTED, body = RevokedToken),
         (status = "default", body = ApiError)))]
@@ -56,10 +60,11 @@ async fn revoke_token(
     State(node): State<Arc<Node>>,
     _: Administrator,
     Path(id): Path<String>,
+    headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let revoked = node.tokens.revoke(&id).await?;
     tracing::info!(token = id, user = revoked.token.user, "revoked a token");
-    Ok(reply_to_revocation(revoked))
+    Ok(reply_to_revocation(revoked, &headers))
 }
 
 /// The caller's own token.
@@ -71,23 +76,40 @@ async fn session(Caller(token): Caller) -> Json<Token> {
 
 /// Revokes the caller's own token, if it came from signing on. Any other stays as it is.
 ///
-/// 202 means that a rollback of etcd could undo that. A repeat gets 401 once none can.
+/// While a rollback of etcd could undo that, the reply is 503, or 202 with `Prefer: respond-async`. A
+/// repeat gets 401 once none can.
 #[utoipa::path(delete, path = "/v1/session", tag = "tokens",
     responses((status = OK, body = RevokedToken), (status = ACCEPTED, body = RevokedToken),
         (status = "default", body = ApiError)))]
 async fn end_session(
     State(node): State<Arc<Node>>,
     Caller(token): Caller,
+    headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    Ok(reply_to_revocation(match token.signed_on {
+    let revoked = match token.signed_on {
         true => node.tokens.sign_out(&token.id).await?,
         false => RevokedToken { token, pending: false },
-    }))
+    };
+    Ok(reply_to_revocation(revoked, &headers))
 }
 
-pub(super) fn reply_to_revocation(revoked: RevokedToken) -> Response {
-    let status = if revoked.pending { StatusCode::ACCEPTED } else { StatusCode::OK };
-    (status, Json(revoked)).into_response()
+/// Most clients take any 2xx for done, so a pending revocation is an error unless they say otherwise.
+pub(super) fn reply_to_revocation(revoked: RevokedToken, request: &HeaderMap) -> Response {
+    if !revoked.pending {
+        return Json(revoked).into_response();
+    }
+    let (name, wanted) = ACCEPTS_PENDING;
+    let lists = request.get_all(name).iter().flat_map(|value| value.to_str());
+    if lists.flat_map(|list| list.split(',')).any(|it| it.trim().eq_ignore_ascii_case(wanted)) {
+        return (StatusCode::ACCEPTED, Json(revoked)).into_response();
+    }
+    let reason = format!(
+        "the nodes now refuse the token {}, but its revocation is pending: the store lacks it, so a \
+         rollback of etcd could undo it. Repeat this until it succeeds, and meanwhile revoke any \
+         other tokens by their IDs",
+        revoked.token.id
+    );
+    unavailable(reason).into_response()
 }
 
 pub(super) fn describe(token: &Token) -> String {
