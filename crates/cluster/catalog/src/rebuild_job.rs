@@ -9,7 +9,7 @@ use std::fmt;
 use std::time::Duration;
 
 use contrail_etcd::{Compare, CompareOp, DeleteOptions, KeyValue, LOSS_NOTED_KEY, Lease, TxnOp};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, ready, try_join_all};
 use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -32,6 +32,9 @@ const FOLDER_PATIENCE_SECONDS: u64 = 30;
 const FAILING_FOLDERS_MAX: usize = 8;
 /// So many writes in different places show that the store is sound.
 const PROBE_COUNT: usize = 32;
+
+/// Brings back what etcd held beside the catalog. It is repeated until it gives no obstacle.
+type LastStep<'a> = dyn Fn() -> BoxFuture<'a, Result<(), String>> + Sync + 'a;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -131,26 +134,32 @@ impl Catalog {
 
     /// Works on each rebuild that no other node works on. Never returns.
     pub async fn keep_rebuilding(self) {
+        self.keep_rebuilding_with(&|| Box::pin(ready(Ok(())))).await;
+    }
+
+    /// The same, with a further step before a rebuild ends and requests are answered again.
+    pub async fn keep_rebuilding_with(&self, last_step: &LastStep<'_>) {
         loop {
             self.trust.unattended_rebuild.notified().await;
-            if let Err(error) = self.attend_rebuild().await {
+            if let Err(error) = self.attend_rebuild(last_step).await {
                 tracing::warn!(%error, "cannot go on rebuilding the catalog now");
                 sleep(RETRY_PAUSE).await;
             }
         }
     }
 
-    async fn attend_rebuild(&self) -> Result<(), Error> {
+    async fn attend_rebuild(&self, last_step: &LastStep<'_>) -> Result<(), Error> {
         let lease = Lease::hold(&self.etcd, REBUILDER_LEASE).await?;
         let claim = TxnOp::put(REBUILDER_KEY, "", lease.attach());
         self.change([absent(REBUILDER_KEY)], [claim]).await?;
         let holder = self.etcd.get(REBUILDER_KEY).await?.map(|found| found.lease());
-        let outcome = if holder == Some(lease.id().0) { self.finish_job().await } else { Ok(()) };
+        let outcome =
+            if holder == Some(lease.id().0) { self.finish_job(last_step).await } else { Ok(()) };
         self.etcd.revoke(lease.id()).await?;
         outcome
     }
 
-    async fn finish_job(&self) -> Result<(), Error> {
+    async fn finish_job(&self, last_step: &LastStep<'_>) -> Result<(), Error> {
         while let Some(found) = self.etcd.get(REBUILD_KEY).await? {
             let mut job = Job::decode(&found);
             if !job.progress.is_running {
@@ -160,7 +169,7 @@ impl Catalog {
             let unchanged =
                 Compare::mod_revision(REBUILD_KEY, CompareOp::Equal, found.mod_revision());
             self.change([unchanged], [put(REBUILD_KEY, &job)]).await?;
-            if let Err(error) = self.take_steps(&mut job).await {
+            if let Err(error) = self.take_steps(&mut job, last_step).await {
                 let note = |job: &mut Job| job.progress.obstacle = Some(error.to_string());
                 self.save_job(&mut job, note, Vec::new()).await?;
                 return Err(error);
@@ -170,7 +179,7 @@ impl Catalog {
     }
 
     /// Stops early if etcd no longer has the job as this node saved it.
-    async fn take_steps(&self, job: &mut Job) -> Result<(), Error> {
+    async fn take_steps(&self, job: &mut Job, last_step: &LastStep<'_>) -> Result<(), Error> {
         self.restore_revocations().await?;
         if job.is_recovery {
             self.restore_identities().await?;
@@ -203,13 +212,21 @@ impl Catalog {
                 return Ok(());
             }
         }
+        while let Err(obstacle) = last_step().await {
+            if !self.save_job(job, |job| job.progress.obstacle = Some(obstacle), Vec::new()).await?
+            {
+                return Ok(());
+            }
+            sleep(RETRY_PAUSE).await;
+        }
         if job.is_recovery {
             sleep(CACHES_EXPIRE_AFTER).await;
             // A mark that was on its way to the store would otherwise pass for a second loss.
             self.compare_marks().await?;
         }
         let later_losses_count = vec![TxnOp::delete(LOSS_NOTED_KEY, None)];
-        if self.save_job(job, |job| job.progress.is_running = false, later_losses_count).await? {
+        let end = |job: &mut Job| (job.progress.is_running, job.progress.obstacle) = (false, None);
+        if self.save_job(job, end, later_losses_count).await? {
             tracing::info!(folders = job.progress.folders_total, "rebuilt the catalog");
         }
         Ok(())

@@ -10,6 +10,7 @@ mod health;
 mod http;
 mod inspections;
 mod interest;
+mod ledger;
 mod local_server;
 mod memory;
 mod metrics;
@@ -20,6 +21,7 @@ mod rollbacks;
 mod securing;
 mod service;
 mod sign_on;
+mod spool;
 mod storage;
 mod stored;
 mod streams;
@@ -50,6 +52,7 @@ pub use crate::graphs::describe_graph;
 use crate::health::Health;
 pub use crate::http::openapi;
 pub use crate::inspections::{FindCrash, INSPECTORS, ListDecisions, LookUpCode, ReadVariable};
+use crate::ledger::Ledger;
 pub use crate::local_server::{LocalServer, Machine};
 use crate::memory::MemoryPlan;
 use crate::queries::{Dependencies, Queries};
@@ -74,6 +77,7 @@ struct Node {
     etcd: Etcd,
     followers: Followers,
     health: Arc<Health>,
+    ledger: Arc<Ledger>,
     limits: Limits,
     link_on_upload: Vec<contrail_query::Policy>,
     links: Links,
@@ -103,9 +107,9 @@ pub async fn run(
     let peers = contrail_peers::serve(peer_listener, &credentials, dialer.clone(), queries.clone());
     let (router, client_timeout) = (http::router(node.clone()), node.quotas.client_timeout);
     // A task of its own, since it can keep a core busy.
-    let rebuilding =
-        AbortOnDropHandle::new(tokio::spawn(node.storage.catalog.clone().keep_rebuilding()));
+    let rebuilding = AbortOnDropHandle::new(tokio::spawn(node.clone().keep_rebuilding()));
     let securing = Securing { catalog: &node.storage.catalog, etcd, roster, tokens: &node.tokens };
+    let ledger_keeper = node.ledger_keeper();
     // Everything that must run for as long as the node does is here, so its panic ends the process.
     tokio::select! {
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
@@ -117,6 +121,7 @@ pub async fn run(
         () = graphs::keep_deleting_outdated_graphs(node.storage.catalog.clone()) => {}
         outcome = rebuilding => outcome.context("cannot rebuild the catalog")?,
         () = securing.run() => {}
+        () = ledger_keeper.run(roster) => {}
         () = node.tokens.keep_storing_revocations() => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
@@ -127,11 +132,12 @@ pub async fn run(
         () = queries.follow_workers() => {}
         () = health.watch(etcd, engine) => {}
     }
-    // The spool has the entries too, so a stalled store does not hold the node back.
-    let audit = tokio::time::timeout(LEAVE_TIMEOUT / 3, node.audit.store_waiting());
+    // The disk has the entries too, so a stalled store does not hold the node back.
+    let storing = async { tokio::join!(node.audit.store_waiting(), ledger_keeper.store_waiting()) };
+    let storing = tokio::time::timeout(LEAVE_TIMEOUT / 3, storing);
     let leaving = async {
         tokio::select! {
-            (outcome, ..) = async { tokio::join!(roster.leave(), queries.handed_over(), audit) } => outcome,
+            (outcome, ..) = async { tokio::join!(roster.leave(), queries.handed_over(), storing) } => outcome,
             () = node.watchdog.feed() => unreachable!("it never returns"),
         }
     };
@@ -178,7 +184,9 @@ impl Node {
         let stall_timeout = Duration::from_secs(settings.limits.stall_timeout_seconds);
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
         let quotas = Arc::new(Quotas::new(&memory, &settings.limits));
-        let tokens = Arc::new(Tokens::new(etcd.clone(), storage.catalog.clone(), settings));
+        let ledger = Arc::new(Ledger::open(settings.data.join("ledger")));
+        let tokens =
+            Arc::new(Tokens::new(etcd.clone(), storage.catalog.clone(), ledger.clone(), settings));
         let (store, spool) = (Arc::new(storage.gateways.clone()), settings.data.join("audit"));
         let process = audit::Process { id: roster.me().peer.id, node: settings.name.clone() };
         let audit = Arc::new(AuditLog::new(process, etcd.clone(), store, spool));
@@ -189,6 +197,7 @@ impl Node {
             dialer: dialer.clone(),
             health: health.clone(),
             catalog: storage.catalog.clone(),
+            ledger: ledger.clone(),
             streams: streams.clone(),
             tokens: tokens.clone(),
             spare_parts: SpareParts::new(memory.written_parts),
@@ -211,6 +220,7 @@ impl Node {
             etcd,
             followers: Followers::default(),
             health,
+            ledger,
             limits: settings.limits.clone(),
             link_on_upload: settings.limits.link_on_upload.clone(),
             links,

@@ -1,12 +1,15 @@
 //! Answering nothing from an etcd that has lost writes. The catalog finds that out, and mends it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, Token};
+use futures::{FutureExt, TryFutureExt};
 use tokio::time::timeout;
 
 use crate::Node;
 use crate::http::recordings::refusal;
+use crate::ledger::Keeper;
 
 /// How long an operator's request waits for the store's word on its token.
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
@@ -23,6 +26,23 @@ pub(crate) enum EtcdCheck {
 }
 
 impl Node {
+    pub(crate) fn ledger_keeper(&self) -> Keeper {
+        Keeper {
+            ledger: self.ledger.clone(),
+            catalog: self.storage.catalog.clone(),
+            etcd: self.etcd.clone(),
+            tokens: self.tokens.clone(),
+            limits: self.limits.clone(),
+        }
+    }
+
+    /// Never returns.
+    pub(crate) async fn keep_rebuilding(self: Arc<Node>) {
+        let keeper = self.ledger_keeper();
+        let enter_ledger = || keeper.catch_up().map_err(|error| error.message).boxed();
+        self.storage.catalog.keep_rebuilding_with(&enter_ledger).await;
+    }
+
     pub(crate) async fn check_etcd(&self, check: EtcdCheck) -> Result<(), ApiError> {
         let catalog = &self.storage.catalog;
         let outcome = async {

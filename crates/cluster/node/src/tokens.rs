@@ -21,6 +21,7 @@ use contrail_settings::{NodeSettings, Secret};
 use serde::{Deserialize, Serialize};
 
 use self::unstored::UnstoredRevocations;
+use crate::ledger::{self, Ledger};
 use crate::queries::unix_milliseconds;
 use crate::sign_on::{Identity, Membership, session_key};
 use crate::stored::{decode, encode, unavailable};
@@ -48,6 +49,7 @@ const CHANGE_ATTEMPTS_MAX: usize = 4;
 pub(crate) struct Tokens {
     etcd: Etcd,
     catalog: Catalog,
+    ledger: Arc<Ledger>,
     first: Entry,
     unstored: UnstoredRevocations,
     copy: Mutex<Option<TableCopy>>,
@@ -81,14 +83,24 @@ struct Entry {
     revoked_unix_milliseconds: Option<u64>,
 }
 
+/// What the [`ledger`] keeps of an issued token. It keeps no session, since its user can sign on again.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TokenEntry(Entry);
+
 impl Tokens {
-    pub(crate) fn new(etcd: Etcd, catalog: Catalog, settings: &NodeSettings) -> Tokens {
+    pub(crate) fn new(
+        etcd: Etcd,
+        catalog: Catalog,
+        ledger: Arc<Ledger>,
+        settings: &NodeSettings,
+    ) -> Tokens {
         let token =
             Token { user: FIRST_ADMINISTRATOR.into(), administrator: true, ..Token::default() };
         let first = Entry::new(settings.administrator_token_hash.to_lowercase(), token);
         Tokens {
             etcd,
             catalog,
+            ledger,
             first,
             unstored: UnstoredRevocations::open(settings.data.join("revocations")),
             copy: Mutex::default(),
@@ -173,7 +185,6 @@ impl Tokens {
         token.expires_unix_seconds =
             Some((unix_milliseconds() / 1000).saturating_add(valid_seconds));
         let entry = Entry::new(secret.hash(), token);
-        let is_new = Compare::create_revision(key(&entry.token.id), CompareOp::Equal, 0);
         forgotten.extend(long_expired(copy.tokens(), unix_milliseconds() / 1000));
         let delete = |id: &String| {
             let unchanged = Compare::mod_revision(key(id), CompareOp::Less, copy.version + 1);
@@ -184,9 +195,20 @@ impl Tokens {
             TxnOp::txn(Txn::new().when([unchanged]).and_then(changes))
         };
         let deletions = forgotten.iter().map(delete).collect();
-        self.write(&entry, vec![is_new], deletions).await?;
+        self.write(&entry, vec![entry.is_new()], deletions).await?;
+        if !entry.token.signed_on {
+            self.ledger.add(ledger::Entry::Token(TokenEntry(entry.clone()).into())).await;
+        }
         self.catalog.leave_mark_soon();
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
+    }
+
+    /// Enters a token that etcd has lost. Any revocation in the store overrides it, as it does a backup's.
+    pub(crate) async fn restore(&self, TokenEntry(entry): &TokenEntry) -> Result<(), ApiError> {
+        if entry.why_ended().is_some() {
+            return Ok(());
+        }
+        self.write(entry, vec![entry.is_new(), ledger::is_open()], Vec::new()).await
     }
 
     pub(crate) async fn list(&self) -> Result<Vec<Token>, ApiError> {
@@ -368,6 +390,10 @@ impl Entry {
         }
     }
 
+    fn is_new(&self) -> Compare {
+        Compare::create_revision(key(&self.token.id), CompareOp::Equal, 0)
+    }
+
     fn sign_out(&mut self) {
         (self.token.revoked, self.is_signed_out) = (true, true);
     }
@@ -388,6 +414,12 @@ impl Entry {
 
     fn stops_work(&self) -> bool {
         self.token.revoked && !self.is_signed_out
+    }
+}
+
+impl TokenEntry {
+    pub(crate) fn key(&self) -> String {
+        key(&self.0.token.id)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_api::{ClaimChoice, ErrorCode};
+use contrail_api::{ClaimChoice, ErrorCode, QueryState};
 use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use object_store::memory::InMemory;
@@ -25,6 +25,14 @@ impl Snapshot {
             entry.lease() == 0 && !["joined", "launcher", "store"].contains(&area)
         });
         Snapshot(entries)
+    }
+
+    /// To go back to a cluster's first second would count as emptying its etcd.
+    async fn once_started(etcd: &Etcd) -> Snapshot {
+        let key = "/contrail/catalog/ledger-open";
+        eventually("the ledger has begun", async || matches!(etcd.get(key).await, Ok(Some(_))))
+            .await;
+        Snapshot::take(etcd).await
     }
 
     pub(crate) async fn restore(&self, etcd: &Etcd) {
@@ -58,17 +66,21 @@ async fn replace_node(site: &Site) {
 async fn the_first_list_after_a_rollback_or_a_loss_of_etcd_is_whole() {
     let site = Site::start(1).await;
     let (etcd, deleted) = (connect_to_etcd(&site).await, site.record_echo(1).await);
-    let snapshot = Snapshot::take(&etcd).await;
+    let snapshot = Snapshot::once_started(&etcd).await;
     site.client.delete_recording(deleted.parse().unwrap()).await.unwrap();
     let later = site.record_echo(2).await;
     let acknowledged = site.client.recordings().await.unwrap();
-    for snapshot in [snapshot, Snapshot::default()] {
+    // An etcd that is emptied gets its queries back only after its backup.
+    let [kept, awaited] = [Ok(QueryState::Done), Err(Some(ErrorCode::UnknownQuery))];
+    for (snapshot, expected) in [(snapshot, kept), (Snapshot::default(), awaited)] {
         let query = site.client.submit(&later, &echo(2).0).await.unwrap().id;
         assert_answer(&site.client, &query, &echo(2).1).await;
         ended(&site.client, &query).await;
         snapshot.restore(&etcd).await;
         assert_eq!(site.client.recordings().await.unwrap(), acknowledged);
-        assert_eq!(code(site.client.status(&query).await), ErrorCode::UnknownQuery);
+        let state =
+            async || site.client.status(&query).await.map(|it| it.state).map_err(|it| it.code());
+        eventually("the query is as expected", async || state().await == expected).await;
     }
 
     let snapshot = Snapshot::take(&etcd).await;
@@ -226,22 +238,41 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
 async fn an_acknowledged_query_outlasts_a_rollback_of_all_of_etcd() {
     let site = Site::start(1).await;
     let (etcd, recording) = (connect_to_etcd(&site).await, site.record_echo(1).await);
-    let value = async |key: &str| etcd.get(key).await.unwrap().map(|it| it.value().to_vec());
-    let has_started = async || value("/contrail/catalog/secured-tokens").await.is_some();
-    eventually("the node has left its own marks", has_started).await;
-    let newest_mark = async || value("/contrail/catalog/newest-mark").await;
-    let (snapshot, before) = (Snapshot::take(&etcd).await, newest_mark().await);
-    let query = site.client.submit(&recording, &echo(1).0).await.unwrap().id;
-    ended(&site.client, &query).await;
-    eventually("the query leaves a mark", async || newest_mark().await != before).await;
-    snapshot.restore(&etcd).await;
-    let is_noticed = async || {
-        site.client.rebuild_catalog(|_| ()).await.unwrap();
-        value(contrail_etcd::LOST_KEY).await.is_some()
-    };
-    eventually("the loss is noticed", is_noticed).await;
-    let status = site.client.status(&query).await;
-    contrail_testkit::open_bug("K5", "the query is gone", || {
-        status.expect("the query is gone");
-    });
+    for is_store_away in [false, true] {
+        let snapshot = Snapshot::once_started(&etcd).await;
+        let query = site.client.submit(&recording, &echo(1).0).await.unwrap().id;
+        let done = ended(&site.client, &query).await;
+        if is_store_away {
+            site.on(GATEWAYS, TestCluster::kill);
+        }
+        let token = site.token_for("ann").await;
+        // Whichever has the token has the query too, since a node keeps its entries in order.
+        let has_token = |text: &[u8]| String::from_utf8_lossy(text).contains(&token.token.id);
+        if is_store_away {
+            let folder = site.cluster.node_settings(0).unwrap().data.join("ledger");
+            let files = || std::fs::read_dir(&folder).into_iter().flatten().flatten();
+            let is_spooled =
+                async || files().flat_map(|it| std::fs::read(it.path())).any(|it| has_token(&it));
+            eventually("the node's disk has the token", is_spooled).await;
+            site.on(&["node-0"], TestCluster::kill);
+            site.on(GATEWAYS, TestCluster::start);
+        } else {
+            let receipts = async || etcd.list("/contrail/ledger/").await.unwrap_or_default();
+            let is_stored = async || receipts().await.iter().any(|it| has_token(it.value()));
+            eventually("the store has the token", is_stored).await;
+            destroy_machine(&site, 0);
+        }
+        snapshot.restore(&etcd).await;
+        site.on(&["node-0"], TestCluster::begin_start);
+        let ann = site.through_as(0, &token.secret);
+        let state = async || site.client.status(&query).await.map(|it| it.state).ok();
+        let is_back = async || ann.session().await.is_ok() && state().await == Some(done.state);
+        // What only a node's disk has comes back when that node has read it.
+        if is_store_away {
+            eventually("the token and the query are back", is_back).await;
+        }
+        assert!(is_back().await);
+        assert_answer(&site.client, &query, &echo(1).1).await;
+        assert!(etcd.get(contrail_etcd::LOST_KEY).await.unwrap().is_some(), "it went unnoticed");
+    }
 }

@@ -7,9 +7,9 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 
-use super::spool::RoundId;
 use super::to_json;
 use crate::queries::unix_milliseconds;
+use crate::spool::RoundId;
 use crate::stored::unavailable;
 
 const PREFIX: &str = "audit";

@@ -1,6 +1,6 @@
 //! The audit log: who read and asked what.
 //!
-//! Before a response leaves, its entry goes to the node's own log and to its [`spool`], and that of
+//! Before a response leaves, its entry goes to the node's own log and to its [`Spool`], and that of
 //! a read also to the [`mirror`] in etcd. Within seconds the entry is in the store. Entries that
 //! wait for the store are charged to their user's memory, and stored ones to the user's [`budget`].
 //! A user who has passed either is refused. So no flood, outage or lost machine lets a user read
@@ -10,9 +10,8 @@ mod budget;
 mod layout;
 mod mirror;
 mod run_search;
-mod spool;
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -29,10 +28,10 @@ use self::budget::Budgets;
 pub(crate) use self::mirror::Process;
 use self::mirror::{Fingerprint, Mirror};
 use self::run_search::RunSearches;
-use self::spool::{RoundId, Spool};
 use crate::group_commit::{Applied, Change};
 use crate::queries::unix_milliseconds;
 use crate::quota::Permit;
+use crate::spool::{RoundId, Spool, sound_lines};
 use crate::stored::unavailable;
 
 /// An entry may wait for a write beside this, and must be in the store within five seconds.
@@ -139,7 +138,7 @@ impl AuditLog {
             drop(memory);
             let bytes = bytes + u64::from(equal.count) * REPEAT_BYTES;
             if equal.memory.as_ref().is_some_and(|memory| memory.try_resize(bytes).is_ok()) {
-                self.spool.append(id, equal.number, &[]);
+                self.spool.append(id, &spooled(equal.number, &[]));
             }
             return;
         }
@@ -151,7 +150,7 @@ impl AuditLog {
                 Waiting { number, unix_milliseconds: unix_milliseconds(), count: 1, memory };
             let json = to_json(&self.entry(action.clone(), &entry));
             self.budgets.charge(&action.user, json.len() as u64);
-            self.spool.append(id, number, &json);
+            self.spool.append(id, &spooled(number, &json));
             round.entries.insert(action.clone(), entry);
         }
         drop(round);
@@ -295,7 +294,8 @@ impl AuditLog {
     /// A file that cannot be read stays for the next start.
     async fn store_inherited(&self, round: RoundId) -> Result<Vec<AuditEntry>, ApiError> {
         match self.spool.read(round).await {
-            Ok(entries) => {
+            Ok(text) => {
+                let entries = spooled_entries(&text);
                 layout::store_round(&*self.store, round, &entries).await?;
                 self.spool.remove(round);
                 return Ok(entries);
@@ -322,6 +322,24 @@ impl Round {
     fn new() -> Round {
         Round { id: RoundId::random(), entries: HashMap::new() }
     }
+}
+
+/// A line of the spool. `json` is that of an [`AuditEntry`], or empty for one more request like entry `number`.
+fn spooled(number: usize, json: &[u8]) -> Vec<u8> {
+    [format!("{number} ").as_bytes(), json].concat()
+}
+
+fn spooled_entries(text: &[u8]) -> Vec<AuditEntry> {
+    let mut entries = BTreeMap::<usize, AuditEntry>::new();
+    for (number, json) in sound_lines(text).filter_map(|line| line.split_once(' ')) {
+        let Ok(number) = number.parse() else { continue };
+        if let Ok(entry) = serde_json::from_str(json) {
+            entries.insert(number, entry);
+        } else if let Some(entry) = entries.get_mut(&number) {
+            entry.count = entry.count.saturating_add(1);
+        }
+    }
+    entries.into_values().collect()
 }
 
 /// The same for all of a token's requests for one route and one recording.

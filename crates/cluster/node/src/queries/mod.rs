@@ -19,6 +19,8 @@ mod key_checks;
 #[cfg(test)]
 pub(crate) mod late_link_tests;
 mod leases;
+#[cfg(test)]
+mod ledger_tests;
 mod links;
 mod local;
 #[cfg(test)]
@@ -86,7 +88,9 @@ use self::leases::Leases;
 use self::links::WaitingLinks;
 pub(crate) use self::local::LocalQueries;
 use self::quarantine::Quarantine;
-pub(crate) use self::query_store::{PAGE_MEMORY_BYTES, unknown_query};
+pub(crate) use self::query_store::{
+    JobEntry, PAGE_MEMORY_BYTES, Retention, restore_jobs, unknown_query,
+};
 use self::query_store::{QuerySnapshot, QueryStore};
 use self::quick::QuickMemory;
 use self::record::{Job, Record};
@@ -100,6 +104,7 @@ pub(crate) use self::work::explain as api_error;
 use crate::access::{Origin, REMEMBERED_MAX};
 use crate::audit::AuditLog;
 use crate::health::Health;
+use crate::ledger::Ledger;
 use crate::metrics::QueryMetrics;
 use crate::quota::Quotas;
 use crate::stored::unavailable;
@@ -141,6 +146,7 @@ pub(crate) struct Dependencies {
     pub(crate) dialer: Dialer,
     pub(crate) health: Arc<Health>,
     pub(crate) catalog: Catalog,
+    pub(crate) ledger: Arc<Ledger>,
     pub(crate) streams: Arc<crate::streams::StreamRegistry>,
     pub(crate) tokens: Arc<Tokens>,
     pub(crate) spare_parts: SpareParts,
@@ -156,7 +162,8 @@ impl Queries {
     pub(crate) fn new(etcd: Etcd, parts: Dependencies) -> Arc<Queries> {
         let (metrics, quick_bytes) = (QueryMetrics::default(), parts.lingering_bytes / 4);
         Arc::new(Queries {
-            query_store: QueryStore::new(etcd.clone(), metrics.failed.clone()),
+            query_store: QueryStore::new(etcd.clone(), metrics.failed.clone())
+                .with_ledger(parts.ledger.clone()),
             leases: Leases::new(etcd.clone()),
             door: Door::default(),
             quick: QuickMemory::new(quick_bytes),

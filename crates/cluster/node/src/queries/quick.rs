@@ -113,6 +113,7 @@ impl Queries {
         let bytes = question.query.to_json().len() + stored.as_ref().map_or(0, |it| it.index.len());
         self.quick.bytes_of(&done.user).fetch_add(bytes as u64, Relaxed);
         let revision = self.commit_done(id, &mut done, stored.as_ref()).await?;
+        self.query_store.add_to_ledger(id, &done, stored.as_ref()).await;
 
         self.note_acceptance(&done);
         self.note_ending(running, &done, &outcome, &progress);

@@ -21,11 +21,15 @@ pub(crate) fn tokens_of(cluster: &TestCluster, etcd: Etcd) -> Tokens {
 
 fn tokens_with_store(cluster: &TestCluster, etcd: Etcd, store: Arc<dyn ObjectStore>) -> Tokens {
     let catalog = Catalog::new(etcd.clone(), store, contrail_settings::Durability::Vouched);
-    Tokens::new(etcd, catalog, &cluster.node_settings(0).unwrap())
+    tokens_on(etcd, catalog, &cluster.node_settings(0).unwrap())
+}
+
+fn tokens_on(etcd: Etcd, catalog: Catalog, settings: &NodeSettings) -> Tokens {
+    Tokens::new(etcd, catalog, Ledger::open(settings.data.join("ledger")).into(), settings)
 }
 
 fn another_node(cluster: &TestCluster, tokens: &Tokens) -> Tokens {
-    Tokens::new(tokens.etcd.clone(), tokens.catalog.clone(), &cluster.node_settings(1).unwrap())
+    tokens_on(tokens.etcd.clone(), tokens.catalog.clone(), &cluster.node_settings(1).unwrap())
 }
 
 pub(crate) fn catalog_of(tokens: &Tokens) -> &Catalog {

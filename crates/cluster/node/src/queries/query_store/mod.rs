@@ -8,8 +8,10 @@ mod debts;
 mod expiry;
 mod keys;
 mod ownership;
+mod restoring;
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use contrail_api::{ApiError, ErrorCode};
 use contrail_catalog::UploadId;
@@ -29,12 +31,14 @@ use self::keys::{
 };
 pub(super) use self::keys::{idempotency_key, link_key, trace_name};
 pub(super) use self::ownership::Ownership;
+pub(crate) use self::restoring::{JobEntry, Retention, restore_jobs};
 use super::failures::{Advance, FailureHistory};
 use super::record::{Job, Record, Share};
 use super::sinks::Division;
 use super::state::State;
 use crate::access::QUERY_CLAIMS_MAX;
 use crate::group_commit::Change;
+use crate::ledger::Ledger;
 use crate::metrics::FailureCounts;
 use crate::stored::{decode, encode, unavailable};
 
@@ -61,6 +65,7 @@ pub(crate) const PAGE_MEMORY_BYTES: u64 = 24 << 20;
 pub(super) struct QueryStore {
     etcd: Etcd,
     failed: FailureCounts,
+    ledger: Option<Arc<Ledger>>,
 }
 
 /// A query's entries at one moment.
@@ -119,7 +124,11 @@ pub(super) struct LargeQueries {
 
 impl QueryStore {
     pub(super) fn new(etcd: Etcd, failed: FailureCounts) -> QueryStore {
-        QueryStore { etcd, failed }
+        QueryStore { etcd, failed, ledger: None }
+    }
+
+    pub(super) fn with_ledger(self, ledger: Arc<Ledger>) -> QueryStore {
+        QueryStore { ledger: Some(ledger), ..self }
     }
 
     pub(super) async fn read(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
@@ -344,6 +353,9 @@ impl QueryStore {
         {
             return Err(unavailable("a length that the flow may need has just gone; ask again"));
         }
+        if revision.is_some() {
+            self.add_to_ledger(id, record, None).await;
+        }
         Ok(revision)
     }
 
@@ -447,8 +459,12 @@ impl QueryStore {
         ownership: &Ownership,
         record: &Record,
     ) -> Result<bool, ApiError> {
-        self.fenced(ownership, vec![TxnOp::put(key(QUERIES, ownership.id), encode(record), None)])
-            .await
+        let put = TxnOp::put(key(QUERIES, ownership.id), encode(record), None);
+        let is_saved = self.fenced(ownership, vec![put]).await?;
+        if is_saved {
+            self.add_to_ledger(ownership.id, record, None).await;
+        }
+        Ok(is_saved)
     }
 
     /// Leaves the query for another coordinator.
@@ -476,7 +492,7 @@ impl QueryStore {
         }
         let mut changes = end(ownership.id, record);
         changes.extend(stored.into_iter().flat_map(|it| put_answer(ownership.id, record, it)));
-        self.save_ending(ownership.id, record, conditions, changes).await
+        self.save_ending(ownership.id, record, stored, conditions, changes).await
     }
 
     /// Saves `record` over its owner's head, if nothing has changed since `snapshot` was read. If it
@@ -490,7 +506,7 @@ impl QueryStore {
             true => disown(snapshot.id, record),
             false => end(snapshot.id, record),
         };
-        self.save_ending(snapshot.id, record, snapshot.unchanged(), changes).await
+        self.save_ending(snapshot.id, record, None, snapshot.unchanged(), changes).await
     }
 
     /// Whether `changes`, which put `record`, have been made.
@@ -498,6 +514,7 @@ impl QueryStore {
         &self,
         id: QueryId,
         record: &Record,
+        stored: Option<&StoredAnswer>,
         conditions: Vec<Compare>,
         changes: Vec<TxnOp>,
     ) -> Result<bool, ApiError> {
@@ -512,6 +529,9 @@ impl QueryStore {
             && error.code != ErrorCode::Cancelled
         {
             self.failed.count(error.code);
+        }
+        if is_saved {
+            self.add_to_ledger(id, record, stored).await;
         }
         Ok(is_saved)
     }

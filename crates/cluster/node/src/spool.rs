@@ -1,10 +1,9 @@
 //! Keeps the entries that wait for the store on the node's disk, so that they outlive the process.
 //!
-//! Each round of storing has a file. A line is `CHECKSUM NUMBER ENTRY` for a new entry, or
-//! `CHECKSUM NUMBER` for a repeat of it. One thread does all the writing, and nobody waits long for
-//! it: a disk that is full, damaged or stuck costs the protection, and not the service.
+//! Each round of storing has a file, whose lines begin with a checksum. One thread does all the
+//! writing, and nobody waits long for it: a disk that is full, damaged or stuck costs the protection,
+//! and not the service.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -12,7 +11,6 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use contrail_api::AuditEntry;
 use contrail_disk::{Disk, Reserve};
 use tokio::sync::oneshot;
 
@@ -22,10 +20,10 @@ const WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 const CHECKSUM_DIGITS: usize = 8;
 
 /// Names one round of storing, and its file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct RoundId(pub(super) u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RoundId(pub(crate) u64);
 
-pub(super) struct Spool {
+pub(crate) struct Spool {
     folder: PathBuf,
     orders: SyncSender<Order>,
 }
@@ -45,7 +43,7 @@ struct Writer {
 
 impl Spool {
     /// Also gives the rounds that earlier processes have left.
-    pub(super) fn open(folder: PathBuf) -> (Spool, Vec<RoundId>) {
+    pub(crate) fn open(folder: PathBuf) -> (Spool, Vec<RoundId>) {
         let files = fs::read_dir(&folder).into_iter().flatten().flatten();
         let left = files.filter_map(|file| RoundId::of_file(&file.path())).collect();
         let (orders, receiver) = sync_channel(ORDERS_MAX);
@@ -54,16 +52,12 @@ impl Spool {
         (Spool { folder, orders }, left)
     }
 
-    /// `json` is that of an [`AuditEntry`], or empty for one more request like entry `number`.
-    pub(super) fn append(&self, round: RoundId, number: usize, json: &[u8]) {
-        let body = [format!("{number} ").as_bytes(), json].concat();
-        // The newline comes first, so that a line that was cut short does not spoil the next.
-        let line = [b"\n", checksum(&body).as_bytes(), &body].concat();
-        _ = self.orders.try_send(Order::Append(round, line));
+    pub(crate) fn append(&self, round: RoundId, body: &[u8]) {
+        _ = self.orders.try_send(Order::Append(round, line_of(body)));
     }
 
     /// Returns once the kernel has all that was appended so far.
-    pub(super) async fn confirm(&self) {
+    pub(crate) async fn confirm(&self) {
         let (sender, written) = oneshot::channel();
         if self.orders.try_send(Order::Confirm(sender)).is_ok() {
             _ = tokio::time::timeout(WRITE_TIMEOUT, written).await;
@@ -71,27 +65,18 @@ impl Spool {
     }
 
     /// For a round that must wait for the store, and so should outlive a loss of power too.
-    pub(super) fn sync(&self, round: RoundId) {
+    pub(crate) fn sync(&self, round: RoundId) {
         _ = self.orders.try_send(Order::Sync(round));
     }
 
     /// A file that stays is sent again at the next start, under the same names.
-    pub(super) fn remove(&self, round: RoundId) {
+    pub(crate) fn remove(&self, round: RoundId) {
         _ = self.orders.try_send(Order::Remove(round));
     }
 
-    /// The entries of a round that an earlier process left, less those whose lines are damaged.
-    pub(super) async fn read(&self, round: RoundId) -> io::Result<Vec<AuditEntry>> {
-        let text = tokio::fs::read(round.file(&self.folder)).await?;
-        let mut entries = BTreeMap::<usize, AuditEntry>::new();
-        for (number, json) in text.split(|&byte| byte == b'\n').filter_map(parse_line) {
-            if let Ok(entry) = serde_json::from_str(json) {
-                entries.insert(number, entry);
-            } else if let Some(entry) = entries.get_mut(&number) {
-                entry.count = entry.count.saturating_add(1);
-            }
-        }
-        Ok(entries.into_values().collect())
+    /// A text for [`sound_lines`].
+    pub(crate) async fn read(&self, round: RoundId) -> io::Result<Vec<u8>> {
+        tokio::fs::read(round.file(&self.folder)).await
     }
 }
 
@@ -102,7 +87,8 @@ impl Writer {
                 Order::Append(round, line) => {
                     let outcome = self.append(round, &line);
                     if let (Err(error), false) = (&outcome, self.has_failed) {
-                        tracing::warn!(%error, "cannot keep the audit log's entries on the disk");
+                        let folder = self.disk.folder().display();
+                        tracing::warn!(%error, %folder, "cannot keep entries on the disk");
                     }
                     self.has_failed = outcome.is_err();
                 }
@@ -136,7 +122,7 @@ impl Writer {
 }
 
 impl RoundId {
-    pub(super) fn random() -> RoundId {
+    pub(crate) fn random() -> RoundId {
         RoundId(rand::random())
     }
 
@@ -150,10 +136,17 @@ impl RoundId {
     }
 }
 
-fn parse_line(line: &[u8]) -> Option<(usize, &str)> {
-    let (sum, body) = str::from_utf8(line).ok()?.split_at_checked(CHECKSUM_DIGITS)?;
-    let (number, json) = body.split_once(' ').filter(|_| checksum(body.as_bytes()) == sum)?;
-    Some((number.parse().ok()?, json))
+/// The newline comes first, so that a line that was cut short does not spoil the next.
+pub(crate) fn line_of(body: &[u8]) -> Vec<u8> {
+    [b"\n", checksum(body).as_bytes(), body].concat()
+}
+
+/// The bodies of the lines that are not damaged.
+pub(crate) fn sound_lines(text: &[u8]) -> impl Iterator<Item = &str> {
+    text.split(|&byte| byte == b'\n').filter_map(|line| {
+        let (sum, body) = str::from_utf8(line).ok()?.split_at_checked(CHECKSUM_DIGITS)?;
+        (checksum(body.as_bytes()) == sum).then_some(body)
+    })
 }
 
 fn checksum(body: &[u8]) -> String {

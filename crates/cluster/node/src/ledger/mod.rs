@@ -1,0 +1,156 @@
+//! The ledger: a copy in the store of the queries, links and issued tokens that etcd holds, so that
+//! they outlast an etcd whose every disk goes back.
+//!
+//! No reply may wait for the store. So once etcd has a change, and before it is acknowledged, its
+//! [`Entry`] goes to the node's disk. Within seconds the [`Keeper`] moves it to the store.
+//!
+//! Entering an entry in etcd again is always harmless: it does nothing if etcd knows as much or more, or
+//! if its subject has expired. So no entry needs to be entered exactly once, or in order.
+
+mod keeper;
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+pub(crate) use self::keeper::{Keeper, is_open};
+use crate::queries::{JobEntry, unix_milliseconds};
+use crate::spool::{RoundId, Spool, line_of, sound_lines};
+use crate::stored::encode;
+use crate::tokens::TokenEntry;
+
+/// A round is one object, which stays until all its subjects have expired. So it must not be large.
+const ROUND_BYTES: usize = 256 << 10;
+/// These reach the store even if the disk fails. Further ones wait on the disk alone.
+const ROUNDS_IN_MEMORY_MAX: usize = 16;
+/// Beyond this the oldest round is given up, since so many later queries have expired its own.
+const WAITING_ROUNDS_MAX: usize = 4096;
+const DISK_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Entry {
+    Job(Box<JobEntry>),
+    Token(Box<TokenEntry>),
+}
+
+/// This node's entries, on their way to the store.
+pub(crate) struct Ledger {
+    spool: Spool,
+    rounds: Mutex<Rounds>,
+}
+
+#[derive(Default)]
+struct Rounds {
+    open: Option<(RoundId, Vec<u8>)>,
+    /// The oldest first.
+    closed: VecDeque<Round>,
+}
+
+#[derive(Clone)]
+struct Round {
+    id: RoundId,
+    /// `None` if only the disk has it.
+    text: Option<Bytes>,
+}
+
+impl Ledger {
+    pub(crate) fn open(folder: PathBuf) -> Ledger {
+        let (spool, mut inherited) = Spool::open(folder);
+        inherited.sort();
+        let closed = inherited.into_iter().map(|id| Round { id, text: None }).collect();
+        Ledger { spool, rounds: Mutex::new(Rounds { open: None, closed }) }
+    }
+
+    /// Returns once the entry would outlive this process.
+    pub(crate) async fn add(&self, entry: Entry) {
+        self.append(&encode(&entry));
+        self.spool.confirm().await;
+    }
+
+    fn append(&self, json: &[u8]) {
+        let rounds = &mut *self.rounds.lock().unwrap();
+        // By their times, so that queries come back in about the order in which they are to expire.
+        let new_id = || RoundId(unix_milliseconds() << 20 | rand::random::<u64>() >> 44);
+        let (id, text) = rounds.open.get_or_insert_with(|| (new_id(), Vec::new()));
+        self.spool.append(*id, json);
+        text.extend(line_of(json));
+        if text.len() >= ROUND_BYTES {
+            self.close(rounds);
+        }
+    }
+
+    fn close(&self, Rounds { open, closed }: &mut Rounds) {
+        let Some((id, text)) = open.take() else { return };
+        let in_memory = closed.iter().filter(|round| round.text.is_some()).count();
+        closed
+            .push_back(Round { id, text: (in_memory < ROUNDS_IN_MEMORY_MAX).then(|| text.into()) });
+        let surplus = closed.len().saturating_sub(WAITING_ROUNDS_MAX);
+        closed.drain(..surplus).for_each(|oldest| self.spool.remove(oldest.id));
+    }
+
+    /// The oldest few. The open round goes on filling for as long as others wait.
+    fn next_rounds(&self, count: usize) -> Vec<Round> {
+        let rounds = &mut *self.rounds.lock().unwrap();
+        if rounds.closed.is_empty() {
+            self.close(rounds);
+        }
+        rounds.closed.iter().take(count).cloned().collect()
+    }
+
+    fn is_behind(&self) -> bool {
+        !self.rounds.lock().unwrap().closed.is_empty()
+    }
+
+    fn all_rounds(&self) -> Vec<Round> {
+        let Rounds { open, closed } = &*self.rounds.lock().unwrap();
+        let open = open.clone().map(|(id, text)| Round { id, text: Some(text.into()) });
+        closed.iter().cloned().chain(open).collect()
+    }
+
+    async fn text_of(&self, round: &Round) -> io::Result<Bytes> {
+        if let Some(text) = &round.text {
+            return Ok(text.clone());
+        }
+        self.spool.confirm().await;
+        Ok(timeout(DISK_PATIENCE, self.spool.read(round.id)).await??.into())
+    }
+
+    /// Its file stays.
+    fn pass_over(&self, id: RoundId) {
+        self.rounds.lock().unwrap().closed.retain(|round| round.id != id);
+    }
+
+    fn remove(&self, id: RoundId) {
+        self.pass_over(id);
+        self.spool.remove(id);
+    }
+
+    /// For entries that must wait for the store, and so should outlive a loss of power too.
+    fn sync_newest(&self) {
+        let Rounds { open, closed } = &*self.rounds.lock().unwrap();
+        let newest = [closed.back().map(|round| round.id), open.as_ref().map(|(id, _)| *id)];
+        newest.into_iter().flatten().for_each(|id| self.spool.sync(id));
+    }
+}
+
+impl Entry {
+    /// Less those whose lines are damaged.
+    fn all_in(text: &[u8]) -> Vec<Entry> {
+        sound_lines(text).flat_map(serde_json::from_str).collect()
+    }
+
+    /// The key in etcd that exists until the entry is no longer needed.
+    fn subject(&self) -> String {
+        match self {
+            Entry::Job(job) => job.key(),
+            Entry::Token(token) => token.key(),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The ledger against a real etcd that goes back, and a store in memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use contrail_api::{ErrorCode, NewToken, QueryState};
+use contrail_catalog::Catalog;
+use contrail_engine::QueryId;
+use contrail_etcd::{Compare, CompareOp, KeyValue, LOST_KEY, Lease, Txn, TxnOp};
+use contrail_launcher::testing::TestCluster;
+use contrail_peers::{Peer, PeerId};
+use contrail_query::{Policy, Query};
+use contrail_recording::RecordingId;
+use contrail_settings::{Durability, NodeSettings};
+use futures::StreamExt;
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+
+use super::query_store::{Ownership, QueryStore, StoredAnswer, idempotency_key};
+use super::record::{Job, Question, Record, new_id};
+use super::state::{Outcome, summary_of_no_rows};
+use crate::ledger::{Keeper, Ledger};
+use crate::metrics::QueryMetrics;
+use crate::tokens::Tokens;
+use crate::tokens::tests::{connect, eventually};
+
+const RECORDING: RecordingId = RecordingId([7; 32]);
+
+struct Node {
+    cluster: Arc<TestCluster>,
+    store: Arc<InMemory>,
+    query_store: QueryStore,
+    keeper: Keeper,
+}
+
+impl Node {
+    async fn of_new_cluster() -> Node {
+        let cluster = tokio::task::block_in_place(|| TestCluster::etcd(1)).unwrap();
+        let node = Node::start(cluster.into(), Arc::default()).await;
+        node.write(TxnOp::put(format!("/contrail/catalog/lengths/{RECORDING}/0"), "", None)).await;
+        tokio::spawn(node.keeper.catalog.clone().keep_rebuilding());
+        node.open().await;
+        node
+    }
+
+    async fn start(cluster: Arc<TestCluster>, store: Arc<InMemory>) -> Node {
+        let (etcd, settings) = (connect(&cluster).await, cluster.node_settings(0).unwrap());
+        let catalog = Catalog::new(etcd.clone(), store.clone(), Durability::Vouched);
+        let ledger = Arc::new(Ledger::open(settings.data.join("ledger")));
+        let tokens = Tokens::new(etcd.clone(), catalog.clone(), ledger.clone(), &settings).into();
+        let query_store = QueryStore::new(etcd.clone(), QueryMetrics::default().failed);
+        let (query_store, NodeSettings { limits, .. }) =
+            (query_store.with_ledger(ledger.clone()), settings);
+        Node {
+            cluster,
+            store,
+            query_store,
+            keeper: Keeper { ledger, catalog, etcd, tokens, limits },
+        }
+    }
+
+    async fn open(&self) {
+        eventually(async || self.keeper.open().await.is_ok()).await;
+        self.keeper.catch_up().await.unwrap();
+    }
+
+    async fn write(&self, change: TxnOp) {
+        self.keeper.etcd.txn(Txn::new().and_then([change])).await.unwrap();
+    }
+
+    async fn snapshot(&self) -> Vec<KeyValue> {
+        let mut entries = self.keeper.etcd.list("/contrail/").await.unwrap();
+        let is_launchers = |key: &str| key.contains("/joined/") || key.contains("/launcher/");
+        entries.retain(|entry| !is_launchers(entry.key_str().unwrap()));
+        entries
+    }
+
+    async fn roll_back(&self, snapshot: &[KeyValue]) {
+        let mut later = self.snapshot().await;
+        later.retain(|entry| snapshot.iter().all(|old| old.key() != entry.key()));
+        let deletions = later.iter().map(|entry| TxnOp::delete(entry.key(), None));
+        let puts = snapshot.iter().map(|entry| TxnOp::put(entry.key(), entry.value(), None));
+        let mut changes = Vec::from_iter(deletions.chain(puts));
+        // A late repeat of this write does nothing.
+        let once = format!("/once/{}", rand::random::<u64>());
+        changes.push(TxnOp::put(&*once, "", None));
+        let is_first = Compare::version(once, CompareOp::Equal, 0);
+        self.keeper.etcd.txn(Txn::new().when([is_first]).and_then(changes)).await.unwrap();
+    }
+
+    async fn begin(&self, record: Record) -> Ownership {
+        let lease = Lease::hold(&self.keeper.etcd, Duration::from_secs(600)).await.unwrap();
+        let (id, me) = (new_id(), Peer { id: PeerId(1), address: "alpha:7401".into() });
+        let seen = self.query_store.preconditions(&record).await.unwrap();
+        let revision = self.query_store.create(id, &record, (&me, &lease), &seen).await.unwrap();
+        Ownership::new(id, record, revision.unwrap(), lease)
+    }
+
+    async fn ask(&self, key: &str) -> Ownership {
+        let job = Job::Query(Question::new(RECORDING, Query::default()));
+        self.begin(Record::new("ann".into(), idempotency_key("ann", key.as_bytes()), job)).await
+    }
+
+    async fn answer(&self, query: &Ownership) -> QueryId {
+        // No two end in the same millisecond.
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        let done = query.record.ended(Outcome::Answered(summary_of_no_rows()), None).unwrap();
+        let stored = StoredAnswer { index: b"index".into(), packed_bytes: 5 };
+        assert!(self.query_store.finish(query, &done, Some(&stored), 0).await.unwrap());
+        query.id
+    }
+
+    async fn cancel(&self, id: QueryId) {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        let snapshot = self.query_store.read(id).await.unwrap();
+        let cancelled = snapshot.record.cancelled_by("ann", None).unwrap();
+        assert!(self.query_store.overrule(&snapshot, &cancelled).await.unwrap());
+    }
+
+    async fn expire(&self, id: QueryId) {
+        self.query_store.forget(&[self.query_store.read(id).await.unwrap()]).await.unwrap();
+    }
+
+    async fn state(&self, id: QueryId) -> Result<QueryState, ErrorCode> {
+        let snapshot = self.query_store.read(id).await.map_err(|error| error.code)?;
+        Ok(snapshot.record.state.as_users_see_it())
+    }
+
+    /// The keys and values of jobs and tokens.
+    async fn contents(&self) -> Vec<String> {
+        let describe =
+            |it: &KeyValue| format!("{} {}", it.key_str().unwrap(), it.value().escape_ascii());
+        let mut contents = Vec::from_iter(self.snapshot().await.iter().map(describe));
+        let others = ["/owners/", "/ledger/", "/catalog/marks/", "/newest-mark"];
+        contents.retain(|entry| !others.iter().any(|other| entry.contains(other)));
+        contents
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_loses_no_key_of_any_job_or_token_though_their_node_is_gone() {
+    let node = Node::of_new_cluster().await;
+    let link = || node.begin(Record::link("ann".into(), RECORDING, Policy::Data));
+    let (earlier, earlier_link) = (node.ask("earlier").await, link().await);
+    let snapshot = node.snapshot().await;
+    node.answer(&earlier).await;
+    node.answer(&node.ask("done").await).await;
+    node.cancel(node.ask("cancelled").await.id).await;
+    node.cancel(earlier_link.id).await;
+    let _running = (node.ask("running").await, link().await);
+    let request = NewToken { user: "ann".into(), ..NewToken::default() };
+    node.keeper.tokens.issue(request, "root").await.unwrap();
+    node.keeper.store_waiting().await.unwrap();
+    let acknowledged = node.contents().await;
+
+    node.roll_back(&snapshot).await;
+    // It has run again, and ended otherwise than users have seen.
+    node.cancel(earlier.id).await;
+    node.keeper.catch_up().await.unwrap();
+    node.query_store.forget_leftovers(earlier.id).await.unwrap();
+    assert_eq!(node.contents().await, acknowledged);
+    assert_eq!(node.query_store.orphans().await.unwrap().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_never_reached_the_store_comes_back_from_its_nodes_disk() {
+    let killed = Node::of_new_cluster().await;
+    let snapshot = killed.snapshot().await;
+    let id = killed.ask("key").await.id;
+    let folder = killed.cluster.node_settings(0).unwrap().data.join("ledger");
+    let files = || std::fs::read_dir(&folder).into_iter().flatten().flatten();
+    eventually(async || files().any(|file| file.metadata().unwrap().len() > 0)).await;
+
+    killed.roll_back(&snapshot).await;
+    let node = Node::start(killed.cluster, killed.store).await;
+    node.keeper.store_waiting().await.unwrap();
+    assert_eq!(node.state(id).await, Ok(QueryState::Running));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_query_stays_gone_and_a_round_goes_with_its_last_query() {
+    let mut node = Node::of_new_cluster().await;
+    node.keeper.limits.queries_kept = 1;
+    let old = node.answer(&node.ask("old").await).await;
+    let new = node.answer(&node.ask("new").await).await;
+    node.expire(old).await;
+    node.keeper.store_waiting().await.unwrap();
+    assert_eq!(node.state(old).await, Err(ErrorCode::UnknownQuery));
+
+    node.keeper.prune().await.unwrap();
+    assert_eq!(node.store.list(Some(&"ledger".into())).count().await, 1);
+    node.expire(new).await;
+    node.keeper.prune().await.unwrap();
+    assert_eq!(node.store.list(Some(&"ledger".into())).count().await, 0);
+    assert!(node.keeper.etcd.list("/contrail/ledger/").await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_etcd_gets_the_ledger_only_once_it_awaits_no_backup() {
+    let node = Node::of_new_cluster().await;
+    let id = node.answer(&node.ask("key").await).await;
+    node.roll_back(&[]).await;
+    node.keeper.store_waiting().await.unwrap();
+    node.open().await;
+    assert_eq!(node.state(id).await, Err(ErrorCode::UnknownQuery));
+
+    node.write(TxnOp::delete(LOST_KEY, None)).await;
+    node.open().await;
+    assert_eq!(node.state(id).await, Ok(QueryState::Done));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_outlasts_a_rollback_and_the_loss_of_its_nodes_disk_in_the_same_second() {
+    let destroyed = Node::of_new_cluster().await;
+    let snapshot = destroyed.snapshot().await;
+    let id = destroyed.ask("key").await.id;
+    destroyed.roll_back(&snapshot).await;
+    // This is all that another node can do.
+    destroyed.keeper.catch_up().await.unwrap();
+    let state = destroyed.state(id).await;
+    contrail_testkit::open_bug("K5", "UnknownQuery", || assert_eq!(state, Ok(QueryState::Running)));
+}
