@@ -45,6 +45,7 @@ struct Statistics {
     /// The daemons that lack no object. Ceph leaves it empty while the group is clean.
     avail_no_missing: Vec<String>,
     stat_sum: Sums,
+    last_became_active: String,
 }
 
 #[derive(Debug, Default, Deserialize)]
@@ -60,6 +61,12 @@ impl Group {
     /// When all its copies were last read, in a form that sorts by time.
     pub(super) fn scrubbed_at(&self) -> &str {
         &self.info.history.last_deep_scrub_stamp
+    }
+
+    /// Both times are by the clock of the group's leader. A stamp that was only put back, to make a
+    /// scrub due, is days older.
+    pub(super) fn is_scrubbed_since_peering(&self) -> bool {
+        self.is("active") && *self.scrubbed_at() > *self.info.stats.last_became_active
     }
 
     pub(super) fn has_objects_on(&self, daemon: i32) -> bool {
@@ -185,5 +192,16 @@ mod tests {
         let group =
             Group { state: "active+clean".into(), acting: vec![0, 1, 2, 3], ..Group::default() };
         assert_eq!(group.full_copies(&tree), ["a", "b"].into());
+    }
+
+    #[test]
+    fn a_stamp_that_another_host_has_put_back_is_no_scrub() {
+        let is_scrubbed = |stamp: &str| {
+            let mut group = Group { state: "active+clean".into(), ..Group::default() };
+            group.info.stats.last_became_active = "2026-03-09T10:00:00".into();
+            group.info.history.last_deep_scrub_stamp = stamp.into();
+            group.is_scrubbed_since_peering()
+        };
+        assert_eq!(["2026-03-02T10:00:09", "2026-03-09T10:00:09"].map(is_scrubbed), [false, true]);
     }
 }

@@ -1,5 +1,6 @@
 //! What the monitors tell of the store, as far as supervisors read it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use anyhow::Result;
@@ -179,6 +180,12 @@ impl Tree {
     /// By the names of the daemons that have a place.
     pub(super) fn weights(&self) -> impl Iterator<Item = (&str, f64)> {
         self.nodes.iter().filter_map(|node| Some((&node.name[..], node.crush_weight?)))
+    }
+
+    /// In order, and each once.
+    pub(super) fn hosts_of(&self, daemons: impl IntoIterator<Item = i32>) -> Vec<String> {
+        let hosts = daemons.into_iter().filter_map(|id| self.host_of(id).map(str::to_owned));
+        Vec::from_iter(BTreeSet::from_iter(hosts))
     }
 
     pub(super) fn host_of(&self, daemon: i32) -> Option<&str> {

@@ -201,9 +201,13 @@ fn needed(key: &Option<Secret>) -> Result<&Secret> {
         .context("this host config lacks a key for its roles: run `contrail cluster init` again")
 }
 
-/// Succeeds if every object in the store has all its copies.
+/// Succeeds if every object in the store has all its copies, and those on returned disks have been read.
 pub(crate) fn check_copies(site: &Site) -> Result<()> {
-    groups::check_all_copies(&connect_as_operator(site)?)
+    let session = connect_as_operator(site)?;
+    // A scrub may end with damage, or a daemon join, while the groups are asked.
+    let were_read = scrubbing::check_all_read(&session);
+    groups::check_all_copies(&session).and(were_read)?;
+    scrubbing::check_all_read(&session)
 }
 
 /// Lets the storage daemons that are waiting go on without those that they wait for. If this one

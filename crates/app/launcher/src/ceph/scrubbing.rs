@@ -1,18 +1,21 @@
 //! Has Ceph read all copies in a placement group, and replace those that are damaged.
 //!
 //! Ceph does that once a week by itself. A disk that has been away may have suffered meanwhile, so its
-//! groups do not wait for that.
+//! groups do not wait for that, and until they are read nobody vouches for its copies.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::Session;
 use super::groups::{self, Group};
-use super::map::Map;
+use super::keys::Folder;
+use super::map::{Map, Tree};
 
+/// The daemons whose copies have not all been read since they started.
+const UNREAD: Folder = Folder("contrail/storage/unread/");
 /// So many groups are due at a time.
 const GROUPS_AT_ONCE: usize = 16;
 const STEP_PERIOD: Duration = Duration::from_secs(2);
@@ -32,9 +35,25 @@ pub(super) fn make_due(session: &Session, group: &str) -> Result<()> {
     ["deep_scrub", "scrub"].into_iter().try_for_each(send)
 }
 
+/// Succeeds if the copies of every running daemon have been read since it started.
+pub(super) fn check_all_read(session: &Session) -> Result<()> {
+    let (map, tree) = (Map::read(session)?, Tree::read(session)?);
+    let unread = UNREAD.read::<i32, ()>(session)?.into_keys();
+    let counted = unread.filter(|&id| map.daemon(id).is_some_and(|it| it.is_up() && it.is_in()));
+    let hosts = tree.hosts_of(counted);
+    ensure!(
+        hosts.is_empty(),
+        "the copies on {} have not been checked for damage since the last start",
+        hosts.join(", ")
+    );
+    Ok(())
+}
+
 impl Scrubbing {
-    pub(super) fn new(daemon: i32) -> Scrubbing {
-        Scrubbing { daemon, left: None, next_step: Instant::now() }
+    /// Must be called before the daemon starts.
+    pub(super) fn announce(session: &Session, daemon: i32) -> Result<Scrubbing> {
+        UNREAD.put(session, daemon, &())?;
+        Ok(Scrubbing { daemon, left: None, next_step: Instant::now() })
     }
 
     /// Returns whether every group has been scrubbed.
@@ -51,11 +70,14 @@ impl Scrubbing {
         };
         for name in Vec::from_iter(left.keys().take(GROUPS_AT_ONCE).cloned()) {
             let group: Group = session.query_group(&name)?;
-            if *group.scrubbed_at() > *left[&name] {
+            if group.scrubbed_at() != left[&name] && group.is_scrubbed_since_peering() {
                 left.remove(&name);
             } else if !group.is("scrubbing") {
                 make_due(&session, &name)?;
             }
+        }
+        if left.is_empty() {
+            UNREAD.remove(&session, self.daemon)?;
         }
         Ok(left.is_empty())
     }

@@ -71,13 +71,13 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
     let mut crashes = 0;
     loop {
         let (store, standing) = storage.choose_store(crashes)?;
+        let scrubbing = storage.announce_scrub(&store)?;
         let mut started = storage.start(&store, standing)?;
         let _telling = news::begin_telling(setup, store.identity.id);
         let _checking = self_check::begin(setup, store.identity.id);
         let _reporting = cuts::begin_reporting(setup, store.identity.id);
         match storage.join(&mut started) {
             Ok(()) => {
-                let scrubbing = (!store.is_untried()).then(|| Scrubbing::new(store.identity.id));
                 store.mark_as_tried();
                 let Err(reason) = storage.serve(started, scrubbing);
                 if !reason.downcast_ref().is_some_and(Crashed::has_aborted) {
@@ -155,6 +155,14 @@ impl<'a> Storage<'a> {
     fn check_copies_elsewhere(&self) -> Result<()> {
         let session = self.connect()?;
         groups::check_full_copies(&session, &Map::read(&session)?, COPIES_ELSEWHERE_MIN)
+    }
+
+    /// `None` for a new store, which has nothing to read.
+    fn announce_scrub(&self, store: &Store) -> Result<Option<Scrubbing>> {
+        let announce = || Scrubbing::announce(&self.connect()?, store.identity.id);
+        (!store.is_untried())
+            .then(|| self.supervisor.wait_for("the monitors", announce))
+            .transpose()
     }
 
     fn start(&self, store: &Store, standing: Standing) -> Result<Started<'a>> {

@@ -158,8 +158,7 @@ impl View {
     }
 
     pub(super) fn hosts(&self, daemons: &BTreeSet<i32>) -> Vec<String> {
-        let hosts = daemons.iter().filter_map(|&id| self.tree.host_of(id).map(str::to_owned));
-        Vec::from_iter(BTreeSet::from_iter(hosts))
+        self.tree.hosts_of(daemons.iter().copied())
     }
 
     pub(super) fn check_none_of(&self, missing: &BTreeSet<i32>) -> Result<()> {

@@ -94,3 +94,20 @@ fn a_bad_sector_on_one_disk_after_another_loses_nothing() {
     }
     store.check(0..1);
 }
+
+#[test]
+fn nobody_vouches_for_a_returned_disk_before_it_has_been_read() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.write(0..OBJECTS);
+    let flags = ["key=noout", "key=noscrub", "key=nodeep-scrub"];
+    flags.iter().for_each(|flag| drop(store.ceph("osd set", flag)));
+    store.kill(&["storage-0"]);
+    store.cluster.start("storage-0").unwrap();
+    eventually("a refusal for that reason alone", || {
+        let refusal = store.cluster.check_copies().expect_err("it vouches").to_string();
+        refusal.contains("the copies on storage-0").then_some(()).ok_or(refusal)
+    });
+    flags.iter().for_each(|flag| drop(store.ceph("osd unset", flag)));
+    eventually("all copies", || store.cluster.check_copies());
+}
