@@ -7,7 +7,8 @@ So we listed every step that reverts, purges, deletes or overwrites. The rule: i
 
 | step | proof | test |
 |---|---|---|
-| `mark_unfound_lost revert` (`cut_writes.rs`) | Every possible holder runs, serves the group, and says that it lacks the write. An earlier version exists. It is not the pool of the objects' bytes. It rests on at most two disks being old. | `last_copies.rs`, the two in `cut_writes.rs`, `a_write_that_reached_only_two_disks_which_return_old_holds_nothing_up` |
+| `mark_unfound_lost revert` (`cut_writes.rs`) | Every possible holder runs, and a search of its disk has not found the write. Ceph goes back to the newest version on any of them, and deletes only an object that none has. For the index and the gateways' bookkeeping the daemons' words will do, if an earlier version exists. It rests on at most two disks being old. | `last_copies.rs`, the four in `cut_writes.rs`, `a_write_that_reached_only_two_disks_which_return_old_holds_nothing_up` |
+| Taking an object off a stopped daemon's list of those that it lacks (`stopped_store.rs`) | The disk has the very version that is needed, and all its bytes pass their checksums. | `objects_come_back_from_a_last_holder_that_could_not_read_them_for_a_while` |
 | `osd purge-actual`, and deleting `store.draft` (`stores.rs`) | The daemon is a trial's own, by its UUID, and never had a place. A draft is renamed before it gets one. | `an_option_under_which_no_storage_daemon_starts_replaces_no_disk` |
 | Renaming a store to `damaged-before-N` | An empty store works where it does not, and two running hosts have every object. No file is deleted. | `stores_that_will_not_open_are_kept_while_no_running_daemon_has_their_objects` |
 | `osd crush remove` of a host's earlier daemon (`storage.rs`) | The host has another store. The daemon stays in the map, so Ceph still waits for it, and takes its objects back. | `objects_come_back_from_stores_that_were_set_aside` |
@@ -35,4 +36,5 @@ So we listed every step that reverts, purges, deletes or overwrites. The rule: i
 |---|---|---|
 | `accept-loss` for members, or for storage hosts that are waited for | It covers only those missing now. Members need a majority. | `only_an_operator_gives_up_a_member`, `an_operator_can_give_up_a_storage_host_that_the_others_wait_for` |
 | `accept-loss`, sending `osd force-create-pg` (`losses.rs`) | No daemon has known the group for 15 s, no host is merely away, and it does not hold the bucket's own records. | `an_operator_can_give_up_the_groups_that_only_destroyed_disks_held` |
-| `cluster ceph` | Nothing. No supervisor sends `osd lost`, or acts on it. | `objects_are_kept_whose_last_holder_is_away_and_was_declared_lost` |
+| `cluster ceph mark_unfound_lost` | Every running holder's disk has been searched in vain, unless the operator insists. | `objects_come_back_from_a_last_holder_that_could_not_read_them_for_a_while` |
+| `cluster ceph`, otherwise | Nothing. No supervisor sends `osd lost`, or acts on it. | `objects_are_kept_whose_last_holder_is_away_and_was_declared_lost` |

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{Seek, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -213,7 +213,23 @@ impl Supervisor {
     ) -> Result<String> {
         let name = command.get_program().display().to_string();
         let mut output = tempfile::tempfile_in(self.process.run_folder())?;
-        let mut child = self.spawn_with_output(command, output.try_clone()?)?;
+        let status =
+            self.await_tool(self.spawn_with_output(command, output.try_clone()?)?, needed)?;
+        anyhow::ensure!(status.success(), "{name} failed ({status})");
+        output.rewind()?;
+        Ok(std::io::read_to_string(output)?)
+    }
+
+    /// For a program whose failure is an answer too. What it complains of is not logged.
+    pub(crate) fn tool_output(&self, command: Command) -> Result<Output> {
+        let file = || tempfile::NamedTempFile::new_in(self.process.run_folder());
+        let (output, errors) = (file()?, file()?);
+        let child = self.spawn_with_outputs(command, output.reopen()?, errors.reopen()?)?;
+        let status = self.await_tool(child, || true)?;
+        Ok(Output { status, stdout: std::fs::read(output)?, stderr: std::fs::read(errors)? })
+    }
+
+    fn await_tool(&self, mut child: Child, needed: impl Fn() -> bool) -> Result<ExitStatus> {
         let deadline = Instant::now() + TOOL_LIMIT;
         while child.try_wait()?.is_none() {
             if Instant::now() > deadline || self.process.has(Order::Stop) || !needed() {
@@ -221,17 +237,23 @@ impl Supervisor {
             }
             thread::sleep(POLL / 10);
         }
-        let status = child.wait()?;
-        anyhow::ensure!(status.success(), "{name} failed ({status})");
-        output.rewind()?;
-        Ok(std::io::read_to_string(output)?)
+        Ok(child.wait()?)
     }
 
-    fn spawn_with_output(&self, mut command: Command, output: File) -> Result<Child> {
+    fn spawn_with_output(&self, command: Command, output: File) -> Result<Child> {
+        self.spawn_with_outputs(command, output, self.log.try_clone()?)
+    }
+
+    fn spawn_with_outputs(
+        &self,
+        mut command: Command,
+        output: File,
+        errors: File,
+    ) -> Result<Child> {
         command.current_dir(self.process.run_folder());
         // When a test's shell ends, Linux hangs up on its whole group if one member is paused.
         command.process_group(0);
-        command.stdin(Stdio::null()).stdout(output).stderr(self.log.try_clone()?);
+        command.stdin(Stdio::null()).stdout(output).stderr(errors);
         let child = die_with_this_thread(&mut command).spawn();
         child.with_context(|| format!("cannot run {}", command.get_program().display()))
     }
@@ -353,7 +375,7 @@ fn check_installed(role: Role) -> Result<()> {
     let needed: &[&str] = match role {
         Role::Etcd => &["etcd"],
         Role::Monitor => &["ceph-mon", "ceph-kvstore-tool", "monmaptool", "radosgw-admin"],
-        Role::Storage => &["ceph-osd", "crushtool"],
+        Role::Storage => &["ceph-osd", "ceph-objectstore-tool", "crushtool"],
         Role::Gateway => &["radosgw"],
         Role::Node => &[],
     };

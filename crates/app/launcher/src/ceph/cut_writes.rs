@@ -1,127 +1,84 @@
-//! Takes back writes to the gateways' own records that are proven to have been cut short.
+//! Takes back writes that are proven to have been cut short.
 //!
 //! A daemon can learn from a peer's log of a write that it never got. If the one or two disks that
 //! did get it then return old, the object is unfound, and all who need it wait for ever. But an
 //! acknowledged write is unfound too while its disks are away or cannot read it, and Ceph's `revert`
 //! would destroy that. So it is sent only with all of this proof:
 //!
-//! - Every daemon that may have got the write runs, and says itself that it lacks it. An
-//!   acknowledged write went to three disks, of which at most two are old.
-//! - Each of them serves the group, so Ceph goes back to the newest version that any has.
-//! - There is such a version, so nothing is deleted.
+//! - Every daemon that may have got the write runs, and lacks it. An acknowledged write went to three
+//!   disks, of which at most two are old.
+//! - Ceph will go back to the newest version that any of them has. It deletes only what none has.
 //!
-//! The pool that holds the bytes of S3's objects is never touched.
+//! A daemon also says that it lacks an object whose bytes it has failed to read. So its word is
+//! taken only in the pools that hold no bytes which matter. For the others, its disk is
+//! [searched](super::searches).
 
-use anyhow::{Context, Result};
-use serde::Deserialize;
+use anyhow::Result;
 use serde_json::json;
 
 use super::Session;
 use super::map::Map;
-use super::pools::DATA_POOL;
+use super::pools::BOOKKEEPING_POOLS;
+use super::searches::Inquiry;
+use super::stopped_store::Found;
+use super::unfound::{Object, Version};
 
-/// What a group's leader says of its search for objects.
-#[derive(Debug, Deserialize)]
-struct Search {
-    state: String,
-    /// Ceph looks for the newest version only on these daemons.
-    #[serde(default)]
-    acting_recovery_backfill: Vec<String>,
-    #[serde(default)]
-    backfill_targets: Vec<String>,
-    peer_info: Vec<Peer>,
-    recovery_state: Vec<Stage>,
+/// Whether all unfound objects of the group are cut writes.
+pub(super) fn are_proven(map: &Map, group: &str, inquiry: &Inquiry) -> bool {
+    let takes_words =
+        map.pool_of(group).is_some_and(|pool| BOOKKEEPING_POOLS.contains(&&pool.pool_name[..]));
+    disks_prove_cut(inquiry) || takes_words && words_prove_cut(inquiry)
 }
 
-#[derive(Debug, Deserialize)]
-struct Peer {
-    peer: String,
-    /// By its own word it has every write up to this one, and lacks the next. A read that fails
-    /// there does not change that.
-    last_complete: Version,
+/// It needs that proof, from a leader that has the daemons' latest word: they must have met anew since
+/// the objects became unfound.
+pub(super) fn take_back(session: &Session, group: &str) -> Result<()> {
+    session
+        .command_group(group, json!({ "prefix": "mark_unfound_lost", "mulcmd": "revert" }))
+        .map(drop)
 }
 
-#[derive(Debug, Deserialize)]
-struct Stage {
-    #[serde(default)]
-    might_have_unfound: Vec<Source>,
+/// Whether Ceph has asked every possible holder, has given up, and has named all that it would revert.
+fn is_stuck(Inquiry { sources, unfound, absent, .. }: &Inquiry) -> bool {
+    sources.state.contains("_unfound")
+        && !sources.others().is_empty()
+        && absent.is_empty()
+        && !unfound.objects.is_empty()
+        && !unfound.more
 }
 
-#[derive(Debug, Deserialize)]
-struct Source {
-    osd: String,
-    status: String,
+fn disks_prove_cut(inquiry: &Inquiry) -> bool {
+    let loses_nothing = |need| {
+        let mut newest = (Version::default(), true);
+        for id in inquiry.present() {
+            match inquiry.found_on(id, need) {
+                Some(Found::Nothing) => {}
+                Some(Found::Earlier(it)) => {
+                    newest = newest.max((it, inquiry.sources.is_counted(id)))
+                }
+                Some(Found::Overlooked | Found::Wanted) | None => return false,
+            }
+        }
+        let (_, is_counted) = newest;
+        is_counted
+    };
+    is_stuck(inquiry) && inquiry.hopes().is_empty() && inquiry.unfound.needs().all(loses_nothing)
 }
 
-#[derive(Debug, Deserialize)]
-struct Unfound {
-    objects: Vec<Object>,
-    /// Whether the list is cut short.
-    more: bool,
-}
-
-#[derive(Debug, Deserialize)]
-struct Object {
-    need: Version,
-    /// That of the group's leader. It is zero if the leader has none, or cannot read it.
-    have: Version,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(try_from = "String")]
-struct Version {
-    epoch: u64,
-    number: u64,
-}
-
-/// Returns whether it had the proof. The group's daemons must have met anew since its objects became
-/// unfound, so that the leader has their latest word.
-pub(super) fn take_back(session: &Session, map: &Map, group: &str) -> Result<bool> {
-    if map.pool_of(group).is_none_or(|pool| pool.pool_name == DATA_POOL) {
-        return Ok(false);
-    }
-    let list =
-        session.command_group(group, json!({ "prefix": "list_unfound", "format": "json" }))?;
-    let is_proven = session.query_group::<Search>(group)?.proves_cut(&serde_json::from_str(&list)?);
-    if is_proven {
-        session
-            .command_group(group, json!({ "prefix": "mark_unfound_lost", "mulcmd": "revert" }))?;
-    }
-    Ok(is_proven)
-}
-
-impl Search {
-    fn proves_cut(&self, unfound: &Unfound) -> bool {
-        let Some(first) = unfound.objects.iter().map(|object| object.need).min() else {
-            return false;
-        };
-        // Under one map, writes are acknowledged in their order. So none after a cut one was.
-        let can_go_back =
-            |object: &Object| object.need.epoch == first.epoch && object.have != Version::default();
-        let lacks_it = |source: &&Source| {
-            source.status == "already probed"
-                && self.acting_recovery_backfill.contains(&source.osd)
-                && self.peer_info.iter().any(|it| it.peer == source.osd && it.last_complete < first)
-        };
-        let stages = self.recovery_state.iter();
-        let sources = Vec::from_iter(stages.flat_map(|stage| &stage.might_have_unfound));
-        // Nobody knows which versions a daemon has that is being filled afresh.
-        let is_stuck = self.state.contains("recovery_unfound") && self.backfill_targets.is_empty();
-        is_stuck
-            && !unfound.more
-            && unfound.objects.iter().all(can_go_back)
-            && !sources.is_empty()
-            && sources.iter().all(lacks_it)
-    }
-}
-
-impl TryFrom<String> for Version {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> Result<Version> {
-        let (epoch, number) = text.split_once('\'').context("a version lacks its epoch")?;
-        Ok(Version { epoch: epoch.parse()?, number: number.parse()? })
-    }
+fn words_prove_cut(inquiry: &Inquiry) -> bool {
+    let Inquiry { sources, unfound, .. } = inquiry;
+    let first = unfound.needs().min().unwrap_or_default();
+    // Under one map, writes are acknowledged in their order. So none after a cut one was.
+    let can_go_back =
+        |object: &Object| object.need.epoch == first.epoch && object.have != Version::default();
+    let lacks_it = |&id: &i32| {
+        sources.has_answered(id)
+            && sources.is_counted(id)
+            && sources.complete_to(id).is_some_and(|last| last < first)
+    };
+    is_stuck(inquiry)
+        && unfound.objects.iter().all(can_go_back)
+        && sources.others().intersection(&inquiry.present()).all(lacks_it)
 }
 
 #[cfg(test)]
@@ -130,8 +87,12 @@ mod tests {
 
     use super::*;
 
-    /// Whether a cut write is still proven if Ceph's answers have `value` at `place`.
-    fn is_proven_with(place: &str, value: Value) -> bool {
+    /// Two cut writes, if what is known has each of the `changes`' values at its place.
+    fn inquiry_with(changes: &[(&str, Value)]) -> Inquiry {
+        let finding = json!({
+            "occasion": { "clean_at": 7, "are_all_present": true },
+            "objects": { "20'9": { "Earlier": "20'8" }, "20'10": "Nothing" },
+        });
         let mut answers = json!({
             "state": "active+recovery_unfound+degraded",
             "acting_recovery_backfill": ["0", "1"],
@@ -140,9 +101,18 @@ mod tests {
             "recovery_state": [{ "might_have_unfound": [{ "osd": "1", "status": "already probed" }] }],
             "objects": [{ "need": "20'9", "have": "20'8" }, { "need": "20'10", "have": "9'1" }],
             "more": false,
+            "absent": [],
+            "clean_at": 7,
+            "findings": { "0": finding, "1": finding },
         });
-        *answers.pointer_mut(place).unwrap() = value;
-        Search::deserialize(&answers).unwrap().proves_cut(&Unfound::deserialize(&answers).unwrap())
+        for (place, value) in changes {
+            *answers.pointer_mut(place).unwrap() = value.clone();
+        }
+        Inquiry::from_json(&answers).unwrap()
+    }
+
+    fn is_proven_with(place: &str, value: Value) -> bool {
+        words_prove_cut(&inquiry_with(&[(place, value)]))
     }
 
     #[test]
@@ -162,9 +132,27 @@ mod tests {
 
     #[test]
     fn the_cut_write_of_a_new_object_is_taken_back() {
-        contrail_testkit::open_bug("H4", "waits for an operator", || {
-            assert!(is_proven_with("/objects/0/have", json!("0'0")), "it waits for an operator");
-        });
+        assert!(disks_prove_cut(&inquiry_with(&[("/objects/1/have", json!("0'0"))])));
+    }
+
+    #[test]
+    fn no_write_is_taken_back_while_any_disk_may_hold_more_than_ceph_would_keep() {
+        for (place, value) in [
+            ("/findings/1/objects/20'10", json!("Wanted")),
+            ("/findings/0/objects/20'10", json!("Overlooked")),
+            ("/findings/1/objects", json!({ "20'9": "Nothing" })),
+            ("/findings/1/occasion/are_all_present", json!(false)),
+            ("/clean_at", json!(8)),
+            ("/absent", json!([1])),
+            ("/acting_recovery_backfill", json!(["0", "1", "2"])),
+            ("/backfill_targets", json!(["0", "1"])),
+            ("/peer_info/0/last_complete", json!("20'10")),
+            ("/recovery_state/0/might_have_unfound", json!([])),
+            ("/state", json!("active+recovering+degraded")),
+            ("/more", json!(true)),
+        ] {
+            assert!(!disks_prove_cut(&inquiry_with(&[(place, value.clone())])), "{place}: {value}");
+        }
     }
 
     #[test]

@@ -38,6 +38,7 @@ struct Info {
 #[derive(Debug, Default, Deserialize)]
 struct Past {
     last_deep_scrub_stamp: String,
+    last_epoch_clean: u64,
 }
 
 #[derive(Debug, Default, Deserialize)]
@@ -56,6 +57,11 @@ struct Sums {
 impl Group {
     pub(super) fn is(&self, state: &str) -> bool {
         self.state.split('+').any(|each| each == state)
+    }
+
+    /// The epoch at which it last had all its copies.
+    pub(super) fn clean_at(&self) -> u64 {
+        self.info.history.last_epoch_clean
     }
 
     /// When all its copies were last read, in a form that sorts by time.

@@ -28,14 +28,17 @@ mod rados;
 mod referee;
 mod reserve;
 mod scrubbing;
+mod searches;
 mod self_check;
 mod sidelines;
 mod space;
+mod stopped_store;
 mod storage;
 mod stores;
 mod tallies;
 mod troubles;
 mod turns;
+mod unfound;
 mod upkeep;
 mod view;
 mod witnesses;
@@ -263,6 +266,12 @@ pub(crate) fn operator_command_once(
         let group = group.with_context(|| Misuse(format!("`{command}` needs pgid=GROUP")))?;
         // The library must know the daemon that is asked.
         session.catch_up()?;
+        if command == "mark_unfound_lost" && request["yes_i_really_mean_it"] != true {
+            searches::check_fruitless(&session, &group).context(
+                "no object was given up. Try again in a minute, or add yes_i_really_mean_it=true if \
+                 these disks are past mending",
+            )?;
+        }
         return session.command_group(&group, request);
     }
     session.command(&request, "")

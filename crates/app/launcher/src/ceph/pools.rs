@@ -28,6 +28,9 @@ const SMALL_POOLS: [&str; 6] = [
     INDEX_POOL,
     "default.rgw.buckets.non-ec",
 ];
+/// What matters in these is kept in the daemons' databases, and not as objects' bytes.
+pub(super) const BOOKKEEPING_POOLS: [&str; 3] =
+    [INDEX_POOL, "default.rgw.control", "default.rgw.log"];
 /// Without all of these, the gateways do not know the bucket, or what is in it.
 pub(super) const VITAL_POOLS: [&str; 3] = [".rgw.root", "default.rgw.meta", INDEX_POOL];
 /// How many of the data pool's placement groups each storage daemon should hold, at least. Chance

@@ -17,6 +17,8 @@ use super::applicant::{Applicant, Phase};
 use super::crowd::Crowd;
 use super::map::{Map, Tree};
 use super::scrubbing::Scrubbing;
+use super::searches::{Errand, Searcher};
+use super::stopped_store::StoppedStore;
 use super::stores::{self, Identity, Store};
 use super::{
     ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, cuts, groups, history, newcomers, news,
@@ -36,6 +38,7 @@ const CHECK_PERIOD: Duration = Duration::from_millis(300);
 const WAITING_CHECK_PERIOD: Duration = Duration::from_secs(1);
 const FILLING: &str = "filling: some objects may still lack a copy";
 const SCRUBBING: &str = "checking its copies for damage";
+const SEARCHING: &str = "searching its disk for unfound objects";
 const SIDELINED: &str =
     "slower than its peers, or cut off from some: the store does without it until it is well";
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
@@ -49,6 +52,7 @@ struct Storage<'a> {
 
 /// A daemon that has been started.
 struct Started<'a> {
+    id: i32,
     daemon: Daemon<'a>,
     applicant: Applicant,
     admission: Admission,
@@ -68,10 +72,15 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
     let setup =
         &supervisor.wait_for("the monitors' addresses", || Setup::write(&supervisor.process))?;
     let storage = Storage { supervisor, setup };
+    let mut searcher = Searcher::new(setup);
     let mut crashes = 0;
+    // The daemon that was stopped only for a search. Its disk has not been away.
+    let (mut searched, mut scrubbing) = (None, None);
     loop {
         let (store, standing) = storage.choose_store(crashes)?;
-        let scrubbing = storage.announce_scrub(&store)?;
+        if searched.take() != Some(store.identity.id) {
+            scrubbing = storage.announce_scrub(&store)?;
+        }
         let mut started = storage.start(&store, standing)?;
         let _telling = news::begin_telling(setup, store.identity.id);
         let _checking = self_check::begin(setup, store.identity.id);
@@ -79,12 +88,17 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
         match storage.join(&mut started) {
             Ok(()) => {
                 store.mark_as_tried();
-                let Err(reason) = storage.serve(started, scrubbing);
-                if !reason.downcast_ref().is_some_and(Crashed::has_aborted) {
-                    return Err(reason);
+                match storage.serve(started, &mut scrubbing, &mut searcher) {
+                    Ok(errands) => {
+                        storage.search(&store, &mut searcher, errands)?;
+                        searched = Some(store.identity.id);
+                    }
+                    // Ceph can abort after a false alarm, and `cluster up` restarts no supervisor.
+                    Err(reason) if reason.downcast_ref().is_some_and(Crashed::has_aborted) => {
+                        supervisor.report(State::Starting, &format!("again, since it {reason}"));
+                    }
+                    Err(reason) => return Err(reason),
                 }
-                // Ceph can abort after a false alarm, and `cluster up` restarts no supervisor.
-                supervisor.report(State::Starting, &format!("again, since it {reason}"));
                 crashes = 0;
             }
             // A crash on a store that has never worked would only repeat on another new one.
@@ -179,7 +193,12 @@ impl<'a> Storage<'a> {
         let apply = || Applicant::new(&self.connect()?, identity.id, standing, DAEMON_SOCKET);
         let applicant = supervisor.wait_for("the monitors", apply)?;
         let daemon = supervisor.spawn(store.command(setup, setup.daemon("ceph-osd"))?)?;
-        Ok(Started { daemon, applicant, admission: Admission::new(&supervisor.process.name) })
+        Ok(Started {
+            id: identity.id,
+            daemon,
+            applicant,
+            admission: Admission::new(&supervisor.process.name),
+        })
     }
 
     /// Takes the host's earlier daemons out of the placement. Returns false, having done nothing,
@@ -218,17 +237,28 @@ impl<'a> Storage<'a> {
         }
     }
 
-    fn serve(&self, started: Started<'_>, scrubbing: Option<Scrubbing>) -> Ended {
+    /// Succeeds once the daemon has been stopped for a search.
+    fn serve(
+        &self,
+        started: Started<'_>,
+        scrubbing: &mut Option<Scrubbing>,
+        searcher: &mut Searcher,
+    ) -> Result<Vec<Errand>> {
         std::thread::scope(|scope| {
             let (_running, ended) = mpsc::channel();
             scope.spawn(move || space::report(self.setup, &ended));
-            self.attend(started, scrubbing)
+            self.attend(started, scrubbing, searcher)
         })
     }
 
     /// Reports the daemon as ready, and as filling until every object has had all its copies. If it
     /// is marked down, it must be admitted anew.
-    fn attend(&self, mut started: Started<'_>, mut scrubbing: Option<Scrubbing>) -> Ended {
+    fn attend(
+        &self,
+        mut started: Started<'_>,
+        scrubbing: &mut Option<Scrubbing>,
+        searcher: &mut Searcher,
+    ) -> Result<Vec<Errand>> {
         let mut filling = Some(Filling::new());
         let mut phase = Ok(Phase::Serving);
         loop {
@@ -253,8 +283,31 @@ impl<'a> Storage<'a> {
                 // A step that fails is taken again.
                 let is_done = |it: &mut Scrubbing| it.step(|| self.connect()).unwrap_or(false);
                 scrubbing.take_if(|scrubbing| filling.is_none() && is_done(scrubbing));
+                let errands = searcher.take_errands(started.id).unwrap_or_default();
+                if !errands.is_empty() {
+                    return Ok(errands);
+                }
             }
         }
+    }
+
+    fn search(
+        &self,
+        store: &Store,
+        searcher: &mut Searcher,
+        mut errands: Vec<Errand>,
+    ) -> Result<()> {
+        let Storage { supervisor, setup } = *self;
+        supervisor.report(State::Starting, SEARCHING);
+        let stopped = StoppedStore { supervisor, setup, folder: &store.folder };
+        if let Err(error) = searcher.search(&stopped, &mut errands) {
+            supervisor.note(&format!("cannot search the disk: {error:#}"));
+        }
+        supervisor.check_not_stopped()?;
+        supervisor.wait_for("the monitors", || {
+            let session = self.connect()?;
+            errands.iter().try_for_each(|errand| errand.report(&session, store.identity.id))
+        })
     }
 
     fn is_filled(&self, filling: &mut Filling, admission: &mut Admission) -> bool {

@@ -40,7 +40,7 @@ const PAUSE_BEFORE_PURGE: Duration = Duration::from_secs(6);
 
 #[derive(Debug)]
 pub(super) struct Store {
-    folder: PathBuf,
+    pub folder: PathBuf,
     pub identity: Identity,
 }
 

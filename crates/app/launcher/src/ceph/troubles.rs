@@ -1,8 +1,8 @@
 //! Finds the placement groups that Ceph does not mend by itself, and says what they need.
 //!
 //! An object is *unfound* if no running daemon can give its newest version. That version may have been
-//! acknowledged, and be on disks that are away or fail their reads for a while. So the search is
-//! repeated, and unless a write is [proven to be cut](super::cut_writes), only an operator gives it up.
+//! acknowledged, and be on disks that are away or fail their reads for a while. So Ceph's search is
+//! repeated, and [the disks are searched](super::searches) too. Unless a write is [proven to be cut](super::cut_writes), only an operator gives it up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -11,8 +11,9 @@ use anyhow::Result;
 use serde_json::json;
 
 use super::groups::{self, Group};
-use super::map::Map;
+use super::map::{Map, Tree};
 use super::rados::if_found;
+use super::searches::{self, Inquiry};
 use super::{Session, cut_writes, scrubbing};
 use crate::supervisor::Supervisor;
 
@@ -22,6 +23,9 @@ const LOOK_PERIOD: Duration = Duration::from_secs(10);
 const LOOK_SPACING: Duration = Duration::from_millis(50);
 /// Each new search makes maps, so the pause between two doubles, up to so many looks.
 const LOOKS_PER_SEARCH_MAX: u32 = 8;
+/// While a daemon says that it has the objects, the others are stopped only after so many looks. The
+/// lead would pass to it, and a read that failed then would make it deny its copy too.
+const LOOKS_BEFORE_DOUBTING: u32 = 8;
 /// An alarm names so many groups of each trouble.
 const NAMES_MAX: usize = 8;
 const ADVICE: &str =
@@ -33,6 +37,8 @@ pub(super) struct Troubles {
     looks: BTreeMap<String, u32>,
     /// The groups whose daemons have met anew since their objects became unfound.
     searched_again: BTreeSet<String>,
+    /// As the last look found them.
+    found: BTreeMap<String, Trouble>,
     next_look: Instant,
 }
 
@@ -49,6 +55,7 @@ impl Troubles {
         Troubles {
             looks: BTreeMap::new(),
             searched_again: BTreeSet::new(),
+            found: BTreeMap::new(),
             next_look: Instant::now() + LOOK_PERIOD,
         }
     }
@@ -59,9 +66,54 @@ impl Troubles {
         session: &Session,
         map: &Map,
     ) -> Result<()> {
-        if Instant::now() < self.next_look {
-            return Ok(());
+        let is_look_due = Instant::now() >= self.next_look;
+        if is_look_due {
+            self.look(session, map)?;
         }
+        let (mut hopes, mut outcome) = (BTreeSet::new(), Ok(()));
+        for (name, _) in self.found.iter().filter(|(_, it)| **it == Trouble::Unfound) {
+            supervisor.check_not_stopped()?;
+            let pursued = self.pursue(supervisor, session, map, name);
+            outcome = outcome.and(pursued.map(|daemons| hopes.extend(daemons)));
+        }
+        let mut advice = ADVICE.to_owned();
+        if !hopes.is_empty() {
+            advice = format!(
+                "Note that {}. {advice}",
+                searches::describe_hopes(&Tree::read(session)?, &hopes)
+            );
+        }
+        let lasting = self.found.iter().filter(|(name, _)| self.looks[*name] > 1);
+        supervisor.set_alarm(describe(lasting).map(|troubles| troubles + &advice));
+        if is_look_due {
+            self.have_ceph_try_again(supervisor, session)?;
+        }
+        outcome
+    }
+
+    /// Returns the running daemons from which the group's unfound objects may yet come.
+    fn pursue(
+        &self,
+        supervisor: &Supervisor,
+        session: &Session,
+        map: &Map,
+        name: &str,
+    ) -> Result<BTreeSet<i32>> {
+        let inquiry = Inquiry::open(session, map, name)?;
+        if cut_writes::are_proven(map, name, &inquiry) {
+            if self.searched_again.contains(name) {
+                cut_writes::take_back(session, name)?;
+                supervisor.note(&format!("took back writes to {name} that were cut short"));
+            }
+            return Ok(BTreeSet::new());
+        }
+        if inquiry.claimants().is_empty() || self.looks[name] > LOOKS_BEFORE_DOUBTING {
+            inquiry.order_search(session, name)?;
+        }
+        Ok(inquiry.hopes())
+    }
+
+    fn look(&mut self, session: &Session, map: &Map) -> Result<()> {
         let groups: u32 = map.pools.iter().map(|pool| pool.pg_num).sum();
         self.next_look = Instant::now() + LOOK_PERIOD.max(LOOK_SPACING * groups);
         let found = groups::gather(map, |name| {
@@ -70,18 +122,16 @@ impl Troubles {
         self.searched_again.retain(|name| found.get(name) == Some(&Trouble::Unfound));
         let count = |name: &String| (name.clone(), self.looks.get(name).unwrap_or(&0) + 1);
         self.looks = found.keys().map(count).collect();
-        supervisor.set_alarm(alarm(found.iter().filter(|(name, _)| self.looks[*name] > 1)));
-        for (name, trouble) in &found {
+        self.found = found;
+        Ok(())
+    }
+
+    fn have_ceph_try_again(&mut self, supervisor: &Supervisor, session: &Session) -> Result<()> {
+        for (name, trouble) in &self.found {
             supervisor.check_not_stopped()?;
             let looks = self.looks[name];
             let is_due = looks.is_power_of_two() || looks.is_multiple_of(LOOKS_PER_SEARCH_MAX);
             match trouble {
-                Trouble::Unfound
-                    if self.searched_again.contains(name)
-                        && cut_writes::take_back(session, map, name)? =>
-                {
-                    supervisor.note(&format!("took back writes to {name} that were cut short"));
-                }
                 // Ceph does not read a copy again that has failed once, until the daemons meet anew.
                 Trouble::Unfound if is_due => {
                     session.command(&json!({ "prefix": "pg repeer", "pgid": name }), "")?;
@@ -95,7 +145,7 @@ impl Troubles {
     }
 }
 
-fn alarm<'a>(troubles: impl Iterator<Item = (&'a String, &'a Trouble)>) -> Option<String> {
+fn describe<'a>(troubles: impl Iterator<Item = (&'a String, &'a Trouble)>) -> Option<String> {
     let mut groups = BTreeMap::<Trouble, Vec<&str>>::new();
     troubles.for_each(|(name, &trouble)| groups.entry(trouble).or_default().push(name));
     let sentences = groups.iter().map(|(trouble, names)| {
@@ -103,7 +153,7 @@ fn alarm<'a>(troubles: impl Iterator<Item = (&'a String, &'a Trouble)>) -> Optio
         let more = if rest.is_empty() { "" } else { " and more" };
         format!("{} {}{more}. ", trouble.describe(), named.join(", "))
     });
-    (!groups.is_empty()).then(|| String::from_iter(sentences) + ADVICE)
+    (!groups.is_empty()).then(|| String::from_iter(sentences))
 }
 
 impl Trouble {

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::admission::Admission;
 use super::map::{Map, Pool};
 use super::troubles::Troubles;
-use super::{Session, Setup, history, pools, reserve, tallies};
+use super::{Session, Setup, history, pools, reserve, searches, tallies};
 use crate::supervisor::Supervisor;
 
 /// Trimming waits for this many new maps.
@@ -68,6 +68,7 @@ impl Upkeep {
         if history::check_whole(session).is_err() {
             return Ok(());
         }
+        searches::forget_all(session)?;
         if must_trim {
             // Every group has been clean since this map was made, so none needs an older one. The
             // monitor keeps the last 500 all the same.

@@ -13,6 +13,7 @@ use contrail_testkit::open_bug;
 use rusty_s3::S3Action;
 use serde_json::{Value, json};
 
+use super::last_copies::groups_in;
 use super::{DISKS, OBJECTS, SETTLED_KEY, SIGNATURE_LIFETIME, Store};
 use crate::disks::{Snapshot, wipe};
 use crate::eventually;
@@ -308,16 +309,10 @@ fn a_write_that_reached_only_two_disks_which_return_empty_holds_nothing_up() {
     });
 
     // The cure in `docs/operators/recovery.md`.
-    let tree: Value = store.ceph("osd tree", "format=json").parse().unwrap();
-    for replaced in tree["stray"].as_array().unwrap() {
-        store.declare_lost(replaced["id"].as_u64().unwrap() as usize);
-    }
+    store.declare_the_replaced_lost();
     eventually("the cure", || {
-        let alarm = store.alarm("objects are unfound").unwrap_or_default();
-        for group in alarm.split(' ').filter(|word| word.starts_with(char::is_numeric)) {
-            let arguments =
-                [format!("pgid={}", group.trim_end_matches([',', '.'])), "mulcmd=revert".into()];
-            store.cluster.ceph("mark_unfound_lost", &arguments)?;
+        for group in groups_in(&store.alarm("objects are unfound").unwrap_or_default()) {
+            store.give_up(group)?;
         }
         store.cluster.check_copies()
     });

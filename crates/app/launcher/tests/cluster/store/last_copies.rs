@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use contrail_launcher::Role;
 use contrail_launcher::testing::Spot;
 use rusty_s3::S3Action;
 use serde_json::json;
 
 use super::joining::tell;
-use super::{DISKS, OBJECTS, SIGNATURE_LIFETIME, Store, content};
-use crate::disks::wipe;
+use super::{DISKS, OBJECTS, ROLES, SIGNATURE_LIFETIME, Store, content};
+use crate::disks::{Snapshot, wipe};
 use crate::eventually;
 
 const MONITORS: [&str; 3] = ["monitor-0", "monitor-1", "monitor-2"];
@@ -25,9 +26,25 @@ impl Store {
         alarms.iter().find(|alarm| alarm.contains(words)).cloned().ok_or(alarms)
     }
 
-    pub(super) fn declare_lost(&self, id: usize) {
+    fn declare_lost(&self, id: usize) {
         self.ceph("osd lost", &format!("id={id} yes_i_really_mean_it=true"));
     }
+
+    pub(super) fn declare_the_replaced_lost(&self) {
+        let tree: serde_json::Value = self.ceph("osd tree", "format=json").parse().unwrap();
+        for replaced in tree["stray"].as_array().unwrap() {
+            self.declare_lost(replaced["id"].as_u64().unwrap() as usize);
+        }
+    }
+
+    pub(super) fn give_up(&self, group: &str) -> anyhow::Result<String> {
+        self.cluster.ceph("mark_unfound_lost", &[format!("pgid={group}"), "mulcmd=revert".into()])
+    }
+}
+
+pub(super) fn groups_in(alarm: &str) -> Vec<&str> {
+    let words = alarm.split(' ').filter(|word| word.starts_with(char::is_numeric));
+    words.map(|word| word.trim_end_matches([',', '.'])).collect()
 }
 
 #[test]
@@ -110,4 +127,74 @@ fn nobody_vouches_for_a_returned_disk_before_it_has_been_read() {
     });
     flags.iter().for_each(|flag| drop(store.ceph("osd unset", flag)));
     eventually("all copies", || store.cluster.check_copies());
+}
+
+/// Ceph makes a daemon deny for good a copy that it has failed to read while it led the group.
+#[test]
+fn objects_come_back_from_a_last_holder_that_could_not_read_them_for_a_while() {
+    let store = Store::start();
+    store.write_to_three_disks();
+    store.ceph("osd set", "key=norecover");
+    store.kill(&DISKS[..3]);
+    DISKS[..2].iter().for_each(|name| wipe(&store.cluster, name));
+    let spots = Vec::from_iter((0..3).flat_map(|object| store.spots("storage-2", object)));
+    spots.iter().try_for_each(Spot::flip).unwrap();
+    store.cluster.start_roles(&[Role::Storage]).unwrap();
+    for name in DISKS.iter().filter(|&&name| name != "storage-2") {
+        store.ceph("osd primary-affinity", &format!("id={} weight=0.0", store.id_of(name)));
+    }
+    store.await_settled();
+    store.ceph("osd unset", "key=norecover");
+
+    let alarm = eventually("an alarm", || store.alarm("objects are unfound"));
+    let log = store.cluster.status("storage-2").unwrap().log;
+    let has_searched =
+        || std::fs::read_to_string(&log).unwrap().contains("is here, but cannot be read");
+    eventually("a search", || has_searched().then_some(()).ok_or(()));
+    store.declare_the_replaced_lost();
+    eventually("a refusal", || {
+        let refusal =
+            store.give_up(groups_in(&alarm)[0]).expect_err("they are given up").to_string();
+        refusal.contains("no object was given up").then_some(()).ok_or(refusal)
+    });
+
+    spots.iter().try_for_each(Spot::flip).unwrap();
+    store.check(0..OBJECTS);
+}
+
+/// Letting Ceph write to fewer disks stands in for a power cut in the middle of each write.
+#[test]
+fn new_objects_that_reached_only_disks_which_return_old_hold_nothing_up() {
+    let store = Store::start();
+    store.ceph("osd set", "key=noout");
+    store.start_and_fill(&DISKS);
+    let (spoiled, sound) = DISKS.split_at(2);
+    let old = Vec::from_iter(spoiled.iter().map(|name| Snapshot::take(&store.cluster, name)));
+    store.write(0..OBJECTS);
+    let demand_copies = |copies| {
+        for pool in store.map()["pools"].as_array().unwrap() {
+            store.ceph(
+                "osd pool set",
+                &format!("pool={} var=min_size val={copies}", pool["pool_name"]),
+            );
+        }
+    };
+    store.start_and_fill(&DISKS);
+    demand_copies(1);
+    store.kill(sound);
+    store.write(OBJECTS..OBJECTS + 2);
+    demand_copies(3);
+    store.kill(&["gateway-0", "gateway-1"]);
+    // They learn of the writes, and get none.
+    store.ceph("osd set", "key=norecover");
+    store.cluster.start_roles(&[Role::Storage]).unwrap();
+    store.await_settled();
+    store.kill(spoiled);
+    old.iter().zip(spoiled).for_each(|(disk, name)| disk.restore(&store.cluster, name));
+    store.ceph("osd unset", "key=norecover");
+
+    store.cluster.start_roles(&ROLES).unwrap();
+    store.have_copies_confirmed();
+    store.write(OBJECTS..OBJECTS + 2);
+    store.check(0..OBJECTS + 2);
 }
