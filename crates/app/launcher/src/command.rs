@@ -98,7 +98,7 @@ enum Action {
     ///
     /// Start the nodes first, so that they notice the loss and rebuild the catalog.
     Restore,
-    /// Succeed only if every object in the store has all four copies.
+    /// Succeed only if every object in the store has all four copies, and each returned disk has been read.
     CheckCopies,
     /// Send a command to Ceph's monitors, such as: "osd out" ids=3
     Ceph {
