@@ -8,7 +8,7 @@
 
 **Fix.** While any member is silent or 1,000 entries behind, the leader keeps examining itself, and gives the lead to a sounder member (`sound_leader.rs`). A member that has copied damage all the same raises the alarm.
 
-**Left.** Damage that comes between the last examination and the snapshot is still sent. That is a second, or ten times as long as an examination takes. It then takes a restart of the last sound member to lose the entry from service, and that member keeps its store.
+**Left.** Damage that comes between the last examination and the snapshot is still sent. That is a second, or ten times as long as an examination takes. Since [I11](i11-a-damaged-follower-takes-the-lead.md), the sound value is then written back.
 
 **Cost.** While a member is away, the leader spends up to a tenth of its time on copying and reading its database.
 

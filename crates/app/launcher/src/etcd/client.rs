@@ -10,7 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use contrail_etcd::{Credentials, Etcd, KeyValue, checksum};
 use contrail_settings::TlsFiles;
-use etcd_client::{ConnectOptions, GetOptions, MemberAddOptions, PutOptions};
+use etcd_client::{
+    Compare, CompareOp, ConnectOptions, GetOptions, MemberAddOptions, PutOptions, Txn, TxnOp,
+};
 use serde::Deserialize;
 use tokio::time::timeout;
 
@@ -128,6 +130,19 @@ impl Connection<'_> {
             };
             client.put(key, value, Some(PutOptions::new().with_lease(lease))).await.map(drop)
         })
+    }
+
+    /// Writes the `stored` bytes as they are, if `key` was last written at `revision`. It keeps its lease.
+    pub(super) fn put_if_unchanged(
+        &self,
+        key: Vec<u8>,
+        revision: u64,
+        stored: Vec<u8>,
+    ) -> Result<bool> {
+        let is_unchanged = Compare::mod_revision(key.clone(), CompareOp::Equal, revision as i64);
+        let put = TxnOp::put(key, stored, Some(PutOptions::new().with_ignore_lease()));
+        let transaction = Txn::new().when([is_unchanged]).and_then([put]);
+        Ok(self.call(|mut client| async move { client.txn(transaction).await })?.succeeded())
     }
 
     /// The revision at which a key was last written, or 0 if it is absent.

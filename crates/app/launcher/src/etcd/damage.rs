@@ -27,21 +27,23 @@ pub(super) struct Findings {
     /// True keys, each with its place in the file.
     corrections: Vec<(u64, Vec<u8>)>,
     damaged_records: u32,
+    /// By key, the records of which only the value is damaged, and that no later write has replaced.
+    damaged_values: HashMap<Vec<u8>, Record>,
 }
 
 /// One write to a key. A deletion has only the key.
 #[derive(Message)]
-struct Record {
+pub(super) struct Record {
     #[prost(bytes, tag = "1")]
-    key: Vec<u8>,
+    pub key: Vec<u8>,
     #[prost(int64, tag = "2")]
     create_revision: i64,
     #[prost(uint64, tag = "3")]
-    mod_revision: u64,
+    pub mod_revision: u64,
     #[prost(int64, tag = "4")]
     version: i64,
     #[prost(bytes, tag = "5")]
-    value: Vec<u8>,
+    pub value: Vec<u8>,
     #[prost(uint64, tag = "6")]
     lease: u64,
 }
@@ -59,15 +61,33 @@ enum Verdict {
     Sound,
     /// With the true key.
     FlippedKey(Vec<u8>),
+    /// The record has its place in its key's history, but the value does not pass its check.
+    DamagedValue,
     Damaged,
 }
 
 /// What a learner would get from a running `member`. The copy that is examined lies in `scratch`.
 pub(super) fn in_service(member: &Connection<'_>, scratch: &Path) -> Result<Damage> {
-    let copy = tempfile::tempfile_in(scratch)?;
-    member.copy_database(&copy)?;
-    let findings = Findings::of(&copy);
-    Ok(Damage(findings.damaged_records.saturating_add(findings.corrections.len() as u32)))
+    let findings = Findings::of_running(member, scratch)?;
+    Ok(Damage(findings.beyond_repair().0.saturating_add(findings.corrections.len() as u32)))
+}
+
+/// The same writes as those of `damaged`, where the database in `file` has them sound.
+pub(super) fn sound_copies(file: &File, damaged: Vec<Record>) -> Vec<Record> {
+    let identity = |it: &Record| {
+        (it.key.clone(), it.create_revision, it.mod_revision, it.version, it.value.len())
+    };
+    let (wanted, mut found) = (HashSet::<_>::from_iter(damaged.iter().map(identity)), Vec::new());
+    if let Some(database) = Database::open(file).ok().filter(|_| !wanted.is_empty()) {
+        // That file may have damage of its own, which ends the search.
+        let _ = database.visit_bucket(b"key", &mut |_, stored| {
+            let record = Record::decode(stored.bytes).ok();
+            found
+                .extend(record.filter(|it| wanted.contains(&identity(it)) && it.has_sound_value()));
+            Ok(())
+        });
+    }
+    found
 }
 
 /// Returns how many keys were corrected. The member must be stopped.
@@ -88,8 +108,18 @@ impl Findings {
         findings
     }
 
+    pub(super) fn of_running(member: &Connection<'_>, scratch: &Path) -> Result<Findings> {
+        let copy = tempfile::tempfile_in(scratch)?;
+        member.copy_database(&copy)?;
+        Ok(Findings::of(&copy))
+    }
+
     pub(super) fn beyond_repair(&self) -> Damage {
-        Damage(self.damaged_records)
+        Damage(self.damaged_records.saturating_add(self.damaged_values.len() as u32))
+    }
+
+    pub(super) fn into_damaged_values(self) -> Vec<Record> {
+        self.damaged_values.into_values().collect()
     }
 
     fn gather(&mut self, file: &File) -> Result<()> {
@@ -109,12 +139,16 @@ impl Findings {
                 0 => leased.remove(&record.key),
                 lease => leased.insert(record.key.clone(), lease),
             };
-            match history.add(revision(name)?, record) {
+            self.damaged_values.remove(&record.key);
+            match history.add(revision(name)?, &record) {
                 Verdict::Sound => {}
                 Verdict::FlippedKey(key) => {
                     // The key is the first field, after its tag and its length.
                     let start = 1 + prost::length_delimiter_len(key.len());
                     self.corrections.push((stored.offset + start as u64, key));
+                }
+                Verdict::DamagedValue => {
+                    drop(self.damaged_values.insert(record.key.clone(), record))
                 }
                 Verdict::Damaged => self.damaged_records += 1,
             }
@@ -143,12 +177,22 @@ fn revision(bytes: &[u8]) -> Result<u64> {
     Ok(u64::from_be_bytes(*bytes.first_chunk().context("a revision is damaged")?))
 }
 
+impl Record {
+    fn has_sound_value(&self) -> bool {
+        match checksum::strip(&self.key, &self.value).1 {
+            Integrity::Sound | Integrity::Corrected => true,
+            Integrity::Unchecked => !checksum::is_malformed(&self.key, &self.value),
+            Integrity::Damaged => false,
+        }
+    }
+}
+
 impl History {
-    fn add(&mut self, revision: u64, record: Record) -> Verdict {
-        let verdict = self.judge(revision, &record);
+    fn add(&mut self, revision: u64, record: &Record) -> Verdict {
+        let verdict = self.judge(revision, record);
         let key = match &verdict {
             Verdict::FlippedKey(key) => key.clone(),
-            Verdict::Sound | Verdict::Damaged => record.key,
+            _ => record.key.clone(),
         };
         match record.version {
             0 => self.live.remove(&key),
@@ -176,7 +220,8 @@ impl History {
             _ if is_orphan || is_misplaced => None,
             _ => return Verdict::Sound,
         };
-        true_key.map_or(Verdict::Damaged, Verdict::FlippedKey)
+        let kind = if is_orphan || is_misplaced { Verdict::Damaged } else { Verdict::DamagedValue };
+        true_key.map_or(kind, Verdict::FlippedKey)
     }
 }
 
@@ -199,9 +244,9 @@ mod tests {
     fn correction(existing: &[&str], deleted: &str, compacted_through: u64) -> Option<Vec<u8>> {
         let live = existing.iter().map(|key| (key.as_bytes().to_vec(), 1)).collect();
         let deletion = Record { key: deleted.into(), ..Record::default() };
-        match (History { compacted_through, live }).add(9, deletion) {
+        match (History { compacted_through, live }).add(9, &deletion) {
             Verdict::FlippedKey(key) => Some(key),
-            Verdict::Sound | Verdict::Damaged => None,
+            _ => None,
         }
     }
 

@@ -6,10 +6,12 @@ mod damage;
 mod database;
 mod leadership;
 mod log;
+mod mending;
 pub(crate) mod metrics;
 mod rejoining;
 mod sound_leader;
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -22,6 +24,7 @@ pub(crate) use self::client::Client;
 use self::client::{Connection, HttpClient, Listed};
 use self::damage::Findings;
 use self::log::Log;
+use self::mending::HeldDatabase;
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
 use crate::guard::{self, Damage, Gather, Phase, Reading, Reports, Store, Voter};
 use crate::process::Process;
@@ -63,6 +66,8 @@ struct Member<'a> {
     process: &'a Process,
     client: Client,
     http: HttpClient,
+    /// With its path.
+    held: RefCell<Option<(PathBuf, HeldDatabase)>>,
 }
 
 pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
@@ -98,6 +103,7 @@ impl Member<'_> {
             process,
             client: Client::for_cluster(&process.config)?,
             http: HttpClient::new(&process.config.tls_files())?,
+            held: RefCell::default(),
         })
     }
 
@@ -107,6 +113,15 @@ impl Member<'_> {
 
     fn connect(&self, host: &Host) -> Connection<'_> {
         self.client.connect(host.url(Port::EtcdClient))
+    }
+
+    fn write_back(&self, earlier: &File, store: &Store) -> Result<()> {
+        let count =
+            mending::write_back(earlier, &self.connect(self.process.host()), &store.folder)?;
+        if count > 0 {
+            self.supervisor.note(&format!("wrote back {count} values that it was sent damaged"));
+        }
+        Ok(())
     }
 
     /// A member that serves in the latest generation, and has just answered a linearizable read.
@@ -238,13 +253,28 @@ impl Voter for Member<'_> {
     fn read(&self, store: &Path) -> Result<Option<Reading>> {
         peer_port(store)?;
         let log = Log::read(&store.join(DATA_FOLDER))?;
-        let database = File::open(store.join(DATA_FOLDER).join(DATABASE_FILE));
+        let database = File::open(database_path(store));
         let damage = database.map_or(Damage::TOTAL, |file| Findings::of(&file).beyond_repair());
         Ok(log.position().map(|position| Reading { position, committed: log.committed(), damage }))
     }
 
     fn examine(&self, store: &Store) -> Result<Damage> {
         damage::in_service(&self.connect(self.process.host()), &store.folder)
+    }
+
+    fn mend(&self, store: &Store, earlier: &Store) -> Result<()> {
+        self.write_back(&File::open(database_path(&earlier.folder))?, store)
+    }
+
+    fn mend_after_own_copying(&self, store: &Store) -> Result<()> {
+        let path = database_path(&store.folder);
+        match &mut *self.held.borrow_mut() {
+            Some((place, held)) if *place == path => {
+                held.follow(&path, |earlier| self.write_back(earlier, store))?;
+            }
+            other => *other = Some((path.clone(), HeldDatabase::open(&path)?)),
+        }
+        Ok(())
     }
 
     fn others_have_quorum(&self, reports: &Reports) -> bool {
@@ -258,7 +288,7 @@ impl Voter for Member<'_> {
 
     fn resume(&self, store: &Store) -> Result<Command> {
         Log::read(&store.folder.join(DATA_FOLDER))?.commit_membership()?;
-        match damage::repair(&store.folder.join(DATA_FOLDER).join(DATABASE_FILE)) {
+        match damage::repair(&database_path(&store.folder)) {
             Ok(0) => {}
             Ok(count) => self.supervisor.note(&format!("corrected a flipped bit in {count} keys")),
             // Etcd judges whether it can run on this file.
@@ -342,6 +372,10 @@ impl Voter for Member<'_> {
     fn serves(&self) -> bool {
         self.connect(self.process.host()).has_quorum()
     }
+}
+
+fn database_path(store: &Path) -> PathBuf {
+    store.join(DATA_FOLDER).join(DATABASE_FILE)
 }
 
 fn write_foreign_authority(store: &Path) -> Result<PathBuf> {

@@ -83,6 +83,15 @@ pub(crate) trait Voter {
     fn read(&self, store: &Path) -> Result<Option<Reading>>;
     /// The damage in the `store` on which the daemon runs.
     fn examine(&self, store: &Store) -> Result<Damage>;
+    /// Mends what is damaged in the `store` on which the daemon runs, and sound in an `earlier` one. A
+    /// daemon that checks what it sends needs neither this nor the next.
+    fn mend(&self, _store: &Store, _earlier: &Store) -> Result<()> {
+        Ok(())
+    }
+    /// The same, if the daemon has replaced its data by another member's since the last call.
+    fn mend_after_own_copying(&self, _store: &Store) -> Result<()> {
+        Ok(())
+    }
     /// Whether the other members can commit without this one.
     fn others_have_quorum(&self, reports: &Reports) -> bool;
     /// Prepares an empty store as the first of a new cluster.
@@ -332,30 +341,47 @@ impl<'a, V: Voter> Guard<'a, V> {
         self.await_quorum(&mut daemon, "catching up with the others", |reports| {
             rules::all_stopped(reports) || rules::is_superseded(generation, reports)
         })?;
-        self.keep_if_sounder(contents, &store, &mut daemon)?;
+        for (earlier, damage) in self.stores_to_replace(contents) {
+            self.keep_if_sounder(&earlier, damage, &store, &mut daemon)?;
+        }
         self.establish(&store)?;
         Ok((daemon, store))
     }
 
-    /// Sets the `earlier` store aside, unless the `copy` that takes its place is shown to be as sound.
+    /// These are two if a join was cut short before its copy had been examined.
+    fn stores_to_replace(&self, contents: &Contents) -> Vec<(Store, Damage)> {
+        let (Holding::Log(log), Some(furthest)) = (&contents.holding, &contents.furthest) else {
+            return Vec::new();
+        };
+        let other = self.disk.established().filter(|store| store.folder != furthest.folder);
+        let with_damage = |store: Store| {
+            let damage = self.voter.read(&store.folder).ok()??.damage;
+            Some((store, damage))
+        };
+        [(furthest.clone(), log.damage)].into_iter().chain(other.and_then(with_damage)).collect()
+    }
+
+    /// Sets the `earlier` store aside, unless the `copy` that takes its place is shown to have no more
+    /// than its `damage`, once it has been mended.
     fn keep_if_sounder(
         &self,
-        earlier: &Contents,
+        earlier: &Store,
+        damage: Damage,
         copy: &Store,
         daemon: &mut Daemon<'_>,
     ) -> Result<()> {
-        let (Holding::Log(log), Some(store)) = (&earlier.holding, &earlier.furthest) else {
-            return Ok(());
-        };
         let mut found = None;
         for _ in 0..EXAMINATIONS_MAX {
             found = self.voter.examine(copy).ok();
-            if found.unwrap_or(Damage::TOTAL) <= log.damage {
+            if found > Some(Damage::NONE) && self.voter.mend(copy, earlier).is_ok() {
+                found = self.voter.examine(copy).ok();
+            }
+            if found.unwrap_or(Damage::TOTAL) <= damage {
                 return Ok(());
             }
             self.watch(daemon)?;
         }
-        let aside = self.disk.set_aside(store)?;
+        let aside = self.disk.set_aside(earlier)?;
         let kept = format!("its earlier store is kept in {}", aside.display());
         match found {
             Some(_) => self
@@ -519,6 +545,8 @@ impl<'a, V: Voter> Guard<'a, V> {
     /// Returns, with the daemon stopped, once the members must compare their logs, or have gone on
     /// without this one, or it hangs, or its store is damaged.
     fn serve(&mut self, mut daemon: Daemon<'_>, store: &Store) -> Result<()> {
+        // Each check tries again what fails here.
+        let _ = self.voter.mend_after_own_copying(store);
         self.supervisor.report(State::Ready, "");
         let [mut checked, mut had_quorum, mut asked] = [Instant::now(); 3];
         let mut stuck_checks = 0;
@@ -541,7 +569,10 @@ impl<'a, V: Voter> Guard<'a, V> {
                 break "since it serves nothing, and the others do";
             }
             match has_quorum {
-                Some(true) if !is_stuck => self.supervisor.report(State::Ready, ""),
+                Some(true) if !is_stuck => {
+                    let _ = self.voter.mend_after_own_copying(store);
+                    self.supervisor.report(State::Ready, "");
+                }
                 Some(false) => self.supervisor.report(State::Waiting, "for a quorum"),
                 Some(true) | None => {}
             }
