@@ -1,6 +1,6 @@
 # Q640. Scouts begin again under a new planner or coordinator
 
-**Open.** It was found by [tracing the simulated burst](../cold-burst.md#the-tail-traced-in-the-simulation), at `159b0ff1`.
+**[Mostly mended later](0.2.0/k29-scouts-begin-again.md).** It was found by [tracing the simulated burst](../cold-burst.md#the-tail-traced-in-the-simulation), at `159b0ff1`.
 
 **How it shows.** A flow that keeps moving had crossed a quarter of its run for 186 core-seconds when a node was killed. It then stood at zero again. Under a fault every 30 s such a flow may never end.
 

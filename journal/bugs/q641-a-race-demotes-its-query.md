@@ -1,6 +1,6 @@
 # Q641. A race demotes its query, even for another's replays
 
-**Open.** It was found by [tracing the simulated burst](../cold-burst.md#the-tail-traced-in-the-simulation), at `159b0ff1`.
+**[Mended later](0.2.0/k29-scouts-begin-again.md).** It was found by [tracing the simulated burst](../cold-burst.md#the-tail-traced-in-the-simulation), at `159b0ff1`.
 
 **How it shows.** A scouting query under `index` lost its planner after 6 s. It became `bulk`, and then got five core-seconds in 35 s. At full size, a forward query that raced for the same reason took 56 s.
 

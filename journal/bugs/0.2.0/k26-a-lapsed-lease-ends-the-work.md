@@ -13,4 +13,4 @@
 
 **Tests.** `a_coordinator_whose_lease_has_lapsed_goes_on_if_no_other_has_come` pauses the node until its key has gone, and needed two attempts before the fix. `an_owner_regains_a_lapsed_key_unless_its_job_has_been_taken_or_cancelled` holds the fence.
 
-**Still open.** A node that stands still for over 3 s beside sound ones loses its jobs, as P20 demands, and its successor still begins a link's later stages and an answer's parts again. Followers do not yet regain their keys. No starved campaign has been run on the fix.
+**Still open.** A node that stands still for over 3 s beside sound ones loses its jobs, as P20 demands, and a new planner still begins a link's later stages again: `a_link_that_loses_its_planner_goes_on_from_its_finished_stages`. Followers do not yet regain their keys. No starved campaign has been run on the fix.

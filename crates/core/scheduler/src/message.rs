@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Blob, BlobId, Choice, Class, Failure, Job, JobId, Member, NodeId, NodeSize, Output,
-    Part, Position, Series, Stored, Task, TaskError, TaskId, TraceEntry, planner::Subject,
-    sweep::Bookmark,
+    Part, Position, QueryId, Series, Stored, Task, TaskError, TaskId, TraceEntry, planner::Subject,
+    scouting::Waypoint, sweep::Bookmark,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +134,8 @@ pub(crate) struct JobOrder {
     pub(crate) has_client: bool,
     /// [`Admission::Ask`] makes this worker vote on whether the job is admitted.
     pub(crate) admission: Admission,
+    /// For this worker to keep. It comes only now and then.
+    pub(crate) waypoint: Option<Waypoint>,
 }
 
 /// What a job's planner has worked out, and every worker orders and admits the job by.
@@ -192,6 +194,8 @@ pub(crate) struct Report {
     pub(crate) inventory: Option<(u64, Vec<(Span, Stored)>)>,
     /// For those of its jobs whose queries have left one.
     pub(crate) bookmarks: Vec<(JobId, Bookmark)>,
+    /// Likewise, but only while a job is new to this planner.
+    pub(crate) waypoints: Vec<(JobId, Waypoint)>,
     pub(crate) capacity: Capacity,
     /// Those in other planners' orders for the same scope.
     pub(crate) casualties: Vec<Casualty>,
@@ -237,6 +241,8 @@ pub(crate) struct Room {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TaskReport {
     pub(crate) id: TaskId,
+    /// On whose account it runs.
+    pub(crate) query: QueryId,
     pub(crate) outcome: Option<Result<(), TaskError>>,
     /// The index of the first output that the planner lacks, and all from there on.
     pub(crate) outputs: (usize, Vec<Output>),

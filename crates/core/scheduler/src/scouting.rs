@@ -13,6 +13,15 @@ use crate::{
     Blob, Failure, Host, Job, Method, OutputKind, TaskError, Work, execute::open, parts::PartWriter,
 };
 
+/// How far a query's scouts have come, with all that they have found. A few workers keep it for the planner's successor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Waypoint {
+    pub(crate) progress: contrail_scout::Progress,
+    /// This and the findings are inline.
+    pub(crate) position: Blob,
+    pub(crate) findings: Vec<Blob>,
+}
+
 /// Whether scouts can answer a job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Scouting {
@@ -62,9 +71,10 @@ pub(crate) struct MessageBudget {
 impl MessageBudget {
     /// Whether `content`, which is about a task that does `work`, may go in the message.
     pub(crate) fn admits(&mut self, work: &Work, content: &impl Serialize) -> bool {
-        if !matches!(work, Work::Scouting { .. }) {
-            return true;
-        }
+        !matches!(work, Work::Scouting { .. }) || self.has_room_for(content)
+    }
+
+    pub(crate) fn has_room_for(&mut self, content: &impl Serialize) -> bool {
         let has_room = self.spent < MESSAGE_BYTES_MAX;
         self.spent += if has_room { encode(content).len() } else { 0 };
         has_room

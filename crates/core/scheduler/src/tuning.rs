@@ -223,6 +223,8 @@ pub(crate) const BOOKMARK_BYTES_PER_TICK: u64 = 2 << 20;
 pub(crate) const BOOKMARK_HOLDERS: usize = 3;
 /// A worker keeps it for this long after the query last had a client, which is longer than a coordinator's lease.
 pub(crate) const BOOKMARK_LASTS: u64 = 130;
+/// Scouts leave their waypoints with as many workers. They travel in messages, so larger ones are not made.
+pub(crate) const WAYPOINT_BYTES_MAX: u64 = 128 << 10;
 /// Going forward, a bookmark has the rows before it only while they take no more than this, as sets.
 pub(crate) const KEPT_ROWS_BYTES_MAX: u64 = 64 << 20;
 /// A job's status divides what is not being swept into no more pieces than this.

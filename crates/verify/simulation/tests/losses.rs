@@ -544,6 +544,25 @@ fn a_link_ends_among_losses_though_a_lost_epoch_seals_at_other_cuts() {
 }
 
 #[test]
+fn a_link_that_loses_its_planner_goes_on_from_its_finished_stages() {
+    let time_with = |loss: Option<Duration>| {
+        let (mut cluster, nodes) = cluster(0, 5, 1);
+        (cluster.pace.step, cluster.sizes) = (Duration::from_secs(3), SMALL_FILES);
+        let question = question(&Subject::with_checkpoints(&mut cluster.random, 2000, 40), 0);
+        let link = cluster.link(nodes[0], &question, u64::MAX);
+        if let Some(moment) = loss {
+            cluster.run_for(moment);
+            cluster.strike(Fault::Crash(cluster.planner(link).unwrap()));
+        }
+        assert_is_linked(&mut cluster, &question);
+        cluster.now()
+    };
+    let usual = time_with(None);
+    let time = time_with(Some(usual * 9 / 10));
+    open_bug("K26", "became", || assert!(time < usual * 3 / 2, "{usual:?} became {time:?}"));
+}
+
+#[test]
 fn a_later_query_does_not_try_a_machine_whose_executors_keep_crashing() {
     let (mut cluster, nodes) = cluster(0, 4, 1);
     cluster.sicken(nodes[3]);

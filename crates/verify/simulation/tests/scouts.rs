@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use contrail_query::Policy;
 use contrail_scheduler::{Choice, Class, Limits, NodeId, Progress, QueryId};
-use contrail_simulation::{Cluster, Ending, Fault, Question, Strategy, Subject, scouted_storm};
+use contrail_simulation::{
+    Cluster, Ending, Fault, Question, Sizes, Strategy, Subject, scouted_storm,
+};
 use contrail_testkit::open_bug;
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -12,7 +14,12 @@ const DEADLINE: Duration = Duration::from_secs(3600);
 
 /// A replay of any run takes an hour of one core, and any other task a second.
 fn start(seed: u64, nodes: usize) -> (Cluster, Vec<NodeId>) {
+    start_with(seed, nodes, Sizes::default())
+}
+
+fn start_with(seed: u64, nodes: usize, sizes: Sizes) -> (Cluster, Vec<NodeId>) {
     let mut cluster = Cluster::new(seed);
+    cluster.sizes = sizes;
     (cluster.pace.replay, cluster.pace.step) = (DEADLINE, Duration::from_secs(1));
     cluster.start(vec![Limits::new(8, 800, u64::MAX); nodes]);
     let nodes = cluster.living();
@@ -112,11 +119,25 @@ fn a_dense_flow_keeps_its_replays_when_it_is_taken_over() {
     assert!(wait_with(true) < wait_with(false) + Duration::from_secs(20));
 }
 
+/// As on real nodes, where only a result of over 64 KiB becomes a file.
+fn real_sizes() -> Sizes {
+    Sizes { inline_bytes_max: 64 << 10, ..Sizes::default() }
+}
+
+#[test]
+fn scouts_go_on_after_a_takeover_if_their_frontier_fits_in_a_message() {
+    check_scouts_go_on(real_sizes());
+}
+
 #[test]
 fn scouts_go_on_from_where_they_were_when_their_query_is_taken_over() {
+    open_bug("Q640", "became", || check_scouts_go_on(Sizes::default()));
+}
+
+fn check_scouts_go_on(sizes: Sizes) {
     let question = first_question(false);
     let wait_with = |takeover: Option<Duration>| {
-        let (mut cluster, nodes) = start(0, 4);
+        let (mut cluster, nodes) = start_with(0, 4, sizes);
         cluster.pace.least_step = cluster.pace.step;
         let query = cluster.submit(nodes[0], &question);
         if let Some(moment) = takeover {
@@ -129,28 +150,43 @@ fn scouts_go_on_from_where_they_were_when_their_query_is_taken_over() {
     };
     let usual = wait_with(None);
     let wait = wait_with(Some(usual * 3 / 4));
-    open_bug("Q640", "became", || assert!(wait < usual * 3 / 2, "{usual:?} became {wait:?}"));
+    assert!(wait < usual * 3 / 2, "{usual:?} became {wait:?}");
+}
+
+#[test]
+fn scouts_go_on_from_where_they_were_when_planner_and_coordinator_are_lost_together() {
+    let ((mut cluster, nodes), question) = (start_with(0, 4, real_sizes()), first_question(false));
+    cluster.pace.step = Duration::from_secs(10);
+    cluster.pace.least_step = cluster.pace.step;
+    let query = cluster.submit(nodes[0], &question);
+    let before = await_progress(&mut cluster, query, |it| it.instructions_replayed > 0);
+    cluster.run_for(Duration::from_secs(1));
+    let planner = cluster.planner(query).unwrap();
+    cluster.strike(Fault::Crash(planner));
+    cluster.take_over(query, nodes[1..].iter().copied().find(|&node| node != planner).unwrap());
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.progress(query).unwrap().instructions_replayed >= before.instructions_replayed);
+    cluster.await_endings(DEADLINE);
+    assert_eq!(cluster.ending(query), Some(Ending::Answered));
 }
 
 #[test]
 fn a_scouting_query_that_loses_its_planner_is_not_demoted_for_anothers_replays() {
-    open_bug("Q641", "demoted", || {
-        let (mut cluster, nodes) = start(0, 4);
-        cluster.pace.least_step = cluster.pace.step;
-        let narrow = first_question_under(Policy::Index, false);
-        let wide = narrow.subject.whole_question(Policy::Index, Strategy::PruneThenForward);
-        let wide = cluster.submit(nodes[0], &wide);
-        await_progress(&mut cluster, wide, |it| it.instructions_replayed > 0);
-        let planner = cluster.planner(wide).unwrap();
-        let coordinator = nodes.into_iter().find(|&node| node != planner).unwrap();
-        let query = cluster.submit(coordinator, &narrow);
-        let before = await_progress(&mut cluster, query, |it| it.tasks > 0);
-        assert_eq!((before.choice, before.class), (Some(Choice::Scouts), Some(Class::Interactive)));
-        cluster.strike(Fault::Crash(planner));
-        cluster.run_for(Duration::from_secs(3));
-        assert_ne!(cluster.planner(query), Some(planner));
-        assert_eq!(cluster.progress(query).unwrap().class, before.class, "it was demoted");
-    });
+    let (mut cluster, nodes) = start(0, 4);
+    cluster.pace.least_step = cluster.pace.step;
+    let narrow = first_question_under(Policy::Index, false);
+    let wide = narrow.subject.whole_question(Policy::Index, Strategy::PruneThenForward);
+    let wide = cluster.submit(nodes[0], &wide);
+    await_progress(&mut cluster, wide, |it| it.instructions_replayed > 0);
+    let planner = cluster.planner(wide).unwrap();
+    let coordinator = nodes.into_iter().find(|&node| node != planner).unwrap();
+    let query = cluster.submit(coordinator, &narrow);
+    let before = await_progress(&mut cluster, query, |it| it.tasks > 0);
+    assert_eq!((before.choice, before.class), (Some(Choice::Scouts), Some(Class::Interactive)));
+    cluster.strike(Fault::Crash(planner));
+    cluster.run_for(Duration::from_secs(3));
+    assert_ne!(cluster.planner(query), Some(planner));
+    assert_eq!(cluster.progress(query).unwrap().class, before.class, "it was demoted");
 }
 
 /// In this storm, the order for one crossing once made a message of 2.5 MB.

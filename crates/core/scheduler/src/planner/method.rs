@@ -7,6 +7,7 @@ use crate::{
     Choice, Class, Event, JobId, Method, Scouting, Series,
     choice::{Density, Evidence, Scouts, choose},
     context::Context,
+    scouting::Waypoint,
     tuning::{LINK_COST_FACTOR, LINK_EARNED_AT, PLAIN_SPEEDUP, SCOUTED_SERIES_REMEMBERED},
 };
 
@@ -87,6 +88,13 @@ impl Planner {
         }
     }
 
+    pub(super) fn skip_scouts_to(&mut self, id: JobId, waypoint: Waypoint) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.dataflow.skip_to(waypoint, &mut self.workers);
+            job.must_plan = true;
+        }
+    }
+
     /// The cores that are idle, or that this job has. In a race, its scouts go before its replays.
     fn spare_cores(&self, id: JobId, context: &Context) -> u64 {
         let sound = self.workers.live().filter(|(_, view)| view.capacity.is_sound());
@@ -143,13 +151,11 @@ impl Planner {
 
     /// Whether an earlier attempt at the query has replays, under this planner or another.
     fn has_orphaned_replays(&self, id: JobId) -> bool {
-        let JobEntry { job, is_granted, .. } = &self.jobs[&id];
         let mut own = self.workers.assignments.values().filter(|one| one.replay.is_some());
-        let foreign = self.workers.live().flat_map(|(_, view)| &view.foreign);
-        let mut spans = foreign.filter_map(|task| Some(task.replay?.unsealed()));
-        *is_granted
+        let mut foreign = self.workers.live().flat_map(|(_, view)| &view.foreign);
+        self.jobs[&id].is_granted
             && (own.any(|one| one.job.query == id.query)
-                || spans.any(|span| span.overlaps(job.span())))
+                || foreign.any(|task| task.query == id.query && task.replay.is_some()))
     }
 
     fn evidence(&self, id: JobId, context: &Context) -> Evidence {

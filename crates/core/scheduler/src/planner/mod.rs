@@ -43,9 +43,10 @@ use crate::{
     Series, TaskError, TraceEntry,
     context::Context,
     message::{JobOrder, Request, Scope, Standing},
+    scouting::Waypoint,
     tuning::{
-        MOVES_REMEMBERED, ORPHAN_LASTS, READER_AWAITED, STANDBYS_CALLED_AFTER, SURVEY_LASTS,
-        SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
+        BOOKMARK_HOLDERS, BOOKMARK_PERIOD, MOVES_REMEMBERED, ORPHAN_LASTS, READER_AWAITED,
+        STANDBYS_CALLED_AFTER, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
     },
     units::Tick,
 };
@@ -127,6 +128,9 @@ struct JobEntry {
     replay_cpu: Duration,
     pass_cpu: Duration,
     scout_cpu: Duration,
+    /// How far its scouts had come at the last tick, and what the next orders are to leave with the workers.
+    scouted: u64,
+    waypoint: Option<Waypoint>,
     moves_before: usize,
     trace: Vec<TraceEntry>,
     trace_start: Duration,
@@ -248,6 +252,8 @@ impl Planner {
             replay_cpu: Duration::ZERO,
             pass_cpu: Duration::ZERO,
             scout_cpu: Duration::ZERO,
+            scouted: 0,
+            waypoint: None,
             moves_before: self.moves.len(),
             trace: Vec::new(),
             trace_start: context.trace_time,
@@ -340,6 +346,7 @@ impl Planner {
                 (job.must_plan, job.progress) = (true, None);
             }
             job.tick_hold(&self.workers);
+            job.tick_waypoint(now);
             job.ticks_unread += u64::from(job.answer.0.is_some());
         }
         self.workers.notify_all();
@@ -396,6 +403,7 @@ impl Planner {
         self.announce_own_tasks(context);
         let (jobs, planner, now) = (&self.jobs, context.id, context.now);
         let is_planner_live = self.workers.is_live(planner);
+        let holders = Vec::from_iter(self.workers.live().take(BOOKMARK_HOLDERS).map(|it| it.0));
         let jobs_for = |worker| {
             let is_told = |job: &JobEntry| {
                 job.phase == JobPhase::Running
@@ -404,12 +412,14 @@ impl Planner {
             };
             jobs.iter()
                 .filter(|(_, job)| is_told(job))
-                .map(|(&id, job)| job.order(id, now))
+                .map(|(&id, job)| job.order(id, holders.contains(&worker), now))
                 .collect()
         };
         self.workers.send_orders(self.scope, jobs_for, context);
         for id in ids {
-            if std::mem::take(&mut self.jobs.get_mut(&id).expect("it is listed").must_report) {
+            let job = self.jobs.get_mut(&id).expect("it is listed");
+            job.waypoint = None;
+            if std::mem::take(&mut job.must_report) {
                 self.send_status(id, context);
             }
         }
@@ -640,14 +650,32 @@ impl JobEntry {
         self.choice.is_some_and(|choice| choice.uses_scouts() && !choice.uses_summaries())
     }
 
+    /// A waypoint is repeated now and then, since a message or a worker may have been lost.
+    fn tick_waypoint(&mut self, now: Tick) {
+        let scouted = self.dataflow.instructions_scouted();
+        if std::mem::replace(&mut self.scouted, scouted) != scouted
+            || (now.0 + self.arrival).is_multiple_of(BOOKMARK_PERIOD)
+        {
+            self.waypoint = self.dataflow.waypoint();
+        }
+    }
+
     /// The least is served first.
     fn place(&self) -> (u32, u64) {
         (self.standing.level, self.standing.ticket)
     }
 
-    fn order(&self, id: JobId, now: Tick) -> JobOrder {
+    fn order(&self, id: JobId, is_for_holder: bool, now: Tick) -> JobOrder {
         let admission = if self.awaits_admission() { Admission::Ask } else { Admission::Granted };
         let has_client = self.clients.values().any(|it| now.since(it.heard_at) < SUSPECT_AFTER);
-        JobOrder { id, job: Some(self.job.clone()), standing: self.standing, has_client, admission }
+        let waypoint = self.waypoint.as_ref().filter(|_| is_for_holder && has_client).cloned();
+        JobOrder {
+            id,
+            job: Some(self.job.clone()),
+            standing: self.standing,
+            has_client,
+            admission,
+            waypoint,
+        }
     }
 }

@@ -41,6 +41,7 @@ impl Planner {
             tasks,
             inventory,
             bookmarks,
+            waypoints,
             capacity,
             casualties,
             ..
@@ -97,6 +98,7 @@ impl Planner {
         let foreign = tasks.into_iter().filter(is_foreign).collect();
         self.workers.view(from).foreign = foreign;
         self.adopt_replays(from, context);
+        waypoints.into_iter().for_each(|(id, waypoint)| self.skip_scouts_to(id, waypoint));
         for id in superseded {
             if self.jobs.get(&id).is_some_and(|job| job.phase == JobPhase::Running) {
                 self.fail_job(id, Failure::Superseded);

@@ -371,6 +371,9 @@ impl Workers {
                     || first_sent.is_some()
             };
             let sent = Vec::from_iter(view.tasks.iter().copied().filter(fits));
+            for order in &mut jobs {
+                order.waypoint.take_if(|waypoint| !budget.has_room_for(waypoint));
+            }
             let tasks = sent.iter().map(|id| self.assignments[id].order(*id));
             let orders = Orders {
                 scope,

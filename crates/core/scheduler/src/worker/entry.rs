@@ -157,6 +157,7 @@ impl Entry {
         let first = outputs_seen.min(self.outputs.len());
         TaskReport {
             id,
+            query: self.job_id.query,
             outcome: match &self.state {
                 State::Ended(outcome) => Some(outcome.clone()),
                 _ => None,

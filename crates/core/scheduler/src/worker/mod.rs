@@ -40,6 +40,7 @@ use crate::{
         Body, Capacity, Casualty, JobOrder, Orders, Report, Room, Scope, Standing, TaskOrder,
     },
     scouting::MessageBudget,
+    scouting::Waypoint,
     sweep::Bookmark,
     tuning::{LOOKUPS_PER_CORE, ORPHAN_LASTS, SUSPECT_AFTER},
     units::Tick,
@@ -61,7 +62,8 @@ pub(crate) struct Worker {
     /// The files that tasks have made for their jobs, with their sizes.
     scratch: BTreeMap<BlobId, (Owner, u64)>,
     handovers: Handovers,
-    bookmarks: Bookmarks,
+    bookmarks: Bookmarks<Bookmark>,
+    waypoints: Bookmarks<Waypoint>,
     pool: Pool,
     shares: Shares,
     admission_queues: BTreeMap<QueueId, Queue>,
@@ -129,7 +131,8 @@ impl Worker {
             queue: Vec::new(),
             scratch: BTreeMap::new(),
             handovers: Handovers::default(),
-            bookmarks: Bookmarks::default(),
+            bookmarks: Bookmarks::new(),
+            waypoints: Bookmarks::new(),
             pool: Pool::new(limits),
             shares: Shares::default(),
             admission_queues: BTreeMap::new(),
@@ -148,6 +151,7 @@ impl Worker {
         }
         self.handovers.tick(now);
         self.bookmarks.tick(context);
+        self.waypoints.tick(context);
         self.health.tick(context);
         self.tick_shares(context);
         self.tick_admission(now);
@@ -221,7 +225,13 @@ impl Worker {
             (&output, &entry.task.work)
         {
             let bookmark = Bookmark { mark, blob: blob.clone() };
-            self.bookmarks.insert(entry.job_id.query, entry.job.clone(), bookmark, context);
+            self.bookmarks.insert(
+                entry.job_id.query,
+                entry.job.clone(),
+                bookmark,
+                blob.stored(),
+                context,
+            );
         } else {
             self.scratch.extend(output.stored().map(|file| (file.id, (owner, file.bytes))));
             let is_text = matches!(output, Output::Text { .. });
@@ -362,16 +372,22 @@ impl Worker {
         assert_eq!(on_cores + lookups, self.load().tasks_running, "leak: an unwanted task runs");
     }
 
-    fn take_job(&mut self, session: SessionId, order: JobOrder, context: &Context) {
-        let JobOrder { id, job, standing, has_client, admission } = order;
+    fn take_job(&mut self, session: SessionId, order: JobOrder, context: &mut Context) {
+        let JobOrder { id, job, standing, has_client, admission, waypoint } = order;
         self.last_ticket = self.last_ticket.max(standing.ticket);
         if has_client {
             self.bookmarks.note_wanted(id.query, context.now);
+            self.waypoints.note_wanted(id.query, context.now);
         }
         if let Some(known) = self.session(session).jobs.get_mut(&id) {
             known.standing = Standing { cpu: standing.cpu.max(known.standing.cpu), ..standing };
             if admission == Admission::Granted {
                 known.vote = Vote::Admitted;
+            }
+            if let Some(waypoint) = waypoint {
+                let job = known.job.clone();
+                self.waypoints.insert(id.query, job, waypoint, None, context);
+                self.waypoints.note_wanted(id.query, context.now);
             }
         } else if let Some(job) = job {
             let earlier = self.jobs().find(|(other, known)| {
@@ -498,6 +514,11 @@ impl Worker {
         let bookmark_of = |(&id, ordered): (&JobId, &OrderedJob)| {
             Some((id, self.bookmarks.of(id, &ordered.job)?))
         };
+        let waypoint_of = |(&id, ordered): (&JobId, &OrderedJob)| {
+            let is_new = now.since(ordered.came_at) < SUSPECT_AFTER;
+            Some((id, is_new.then(|| self.waypoints.of(id, &ordered.job))??))
+        };
+        let waypoints = session.jobs.iter().filter_map(waypoint_of);
         let others = self.sessions.iter().filter(|(other, _)| other.1 == scope && **other != id);
         Report {
             scope,
@@ -508,6 +529,7 @@ impl Worker {
             tasks: tasks.collect(),
             inventory,
             bookmarks: session.jobs.iter().filter_map(bookmark_of).collect(),
+            waypoints: waypoints.filter(|waypoint| budget.has_room_for(waypoint)).collect(),
             capacity,
         }
     }

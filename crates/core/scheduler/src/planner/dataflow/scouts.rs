@@ -18,10 +18,10 @@ use crate::{
     choice::{Effort, Scouts},
     context::Context,
     planner::workers::Workers,
-    scouting::Product,
+    scouting::{Product, Waypoint},
     tuning::{
         EPOCHS_PER_TASK_MAX, INLINE_INPUTS_BYTES_MAX, SCOUT_CORES_DIVISOR, SCOUT_FAILURES_MAX,
-        SCOUTS_AT_ONCE_MIN,
+        SCOUTS_AT_ONCE_MIN, WAYPOINT_BYTES_MAX,
     },
     units::Tick,
 };
@@ -247,6 +247,30 @@ impl Dataflow {
         self.withdraw_scouts(|_| true, workers);
         let Some(expedition) = self.expedition.take() else { return };
         expedition.blobs().for_each(|blob| workers.delete(blob));
+    }
+
+    /// `None` if the scouts have not moved, or have found more than a message should carry.
+    pub(in crate::planner) fn waypoint(&self) -> Option<Waypoint> {
+        let Expedition { progress, position, findings, .. } = self.expedition.as_ref()?;
+        let blobs = || findings.iter().chain([position]);
+        let fits = blobs().all(|blob| blob.stored().is_none())
+            && blobs().map(Blob::len).sum::<u64>() <= WAYPOINT_BYTES_MAX;
+        (fits && !position.is_empty()).then(|| Waypoint {
+            progress: progress.clone(),
+            position: position.clone(),
+            findings: findings.clone(),
+        })
+    }
+
+    /// Goes on from where an earlier attempt's scouts had come, if that is further.
+    pub(in crate::planner) fn skip_to(&mut self, waypoint: Waypoint, workers: &mut Workers) {
+        let Some(own) = self.expedition.as_ref().filter(|own| own.end.is_none()) else { return };
+        let (Waypoint { progress, position, findings }, course) = (waypoint, &own.course);
+        if progress.follows(&own.progress, course) && progress.lead.cut != own.progress.lead.cut {
+            let (failures, fresh) = (own.failures, Expedition::new(course.clone(), own.began_at));
+            self.recall_scouts(workers);
+            self.expedition = Some(Expedition { progress, position, findings, failures, ..fresh });
+        }
     }
 
     pub(super) fn finish_scouting(&mut self, task: TaskId, outputs: Vec<Output>) {
