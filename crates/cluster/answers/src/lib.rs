@@ -8,6 +8,7 @@
 //! A [`Writer`] holds only the newest parts in memory and never waits for a [`Reader`]: one
 //! that falls behind reads from the store. A small answer never touches the store at all.
 
+mod beginning;
 mod digest;
 mod notations;
 mod part_store;
@@ -26,6 +27,7 @@ use contrail_query::sets::{self, Block, Malformed, Size};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+pub use crate::beginning::Beginning;
 pub use crate::digest::HASHED_SETS_BYTES_MAX;
 pub use crate::notations::{Compact, Json};
 pub use crate::part_store::PartStore;
@@ -84,6 +86,9 @@ struct Part {
     hash: [u8; 32],
     /// The highest in this part or an earlier one.
     last_sink: u64,
+    /// That of the last row which ends in it, or earlier. Only its writer knows this.
+    #[serde(skip)]
+    last_whole_sink: Option<u64>,
 }
 
 /// All that is needed to read a finished answer. It takes about 40 bytes for each part.

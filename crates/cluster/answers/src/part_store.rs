@@ -1,10 +1,11 @@
 //! One answer's place in the store.
 
+use std::collections::HashSet;
 use std::future::ready;
 use std::mem::replace;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use crate::Error;
 const ANSWERS: &str = "answers";
 const TRACE_BYTES_MAX: usize = 16 << 20;
 const TRACE_NAME: &str = "trace";
+const ATTEMPT_PREFIX: &str = "attempt";
 /// How often a part of a promised answer is offered to a full store.
 const FULL_STORE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -30,17 +32,19 @@ pub struct PartStore {
     /// Takes the parts once the answer has been promised. All clones share it.
     reserve: Arc<OnceLock<Arc<dyn ObjectStore>>>,
     packed_bytes: Arc<AtomicU64>,
+    finished_puts: Arc<Mutex<HashSet<[u8; 32]>>>,
 }
 
 impl PartStore {
     pub fn new(store: Arc<dyn ObjectStore>, query: impl std::fmt::Display) -> PartStore {
-        let (reserve, packed_bytes) = Default::default();
+        let (reserve, packed_bytes, finished_puts) = Default::default();
         PartStore {
             store,
             path: format!("{ANSWERS}/{query}").into(),
             attempt: 1,
             reserve,
             packed_bytes,
+            finished_puts,
         }
     }
 
@@ -84,7 +88,7 @@ impl PartStore {
         self.delete_those(move |name| attempt_of(name).is_some_and(|attempt| attempt < own)).await
     }
 
-    async fn delete_those(
+    pub(crate) async fn delete_those(
         &self,
         is_unwanted: impl Fn(&Path) -> bool + Send + 'static,
     ) -> Result<(), Error> {
@@ -107,19 +111,42 @@ impl PartStore {
         if !has_room(packed.len() as u64).await {
             return Err(Error::StoreFull);
         }
-        let outcome = self.store.put(&self.name(TRACE_NAME), packed.into()).await;
+        let (own, name) = (self.attempt, self.trace_name());
+        self.put_plainly(&name, packed.into()).await?;
+        if own > 1 {
+            self.delete_those(move |name| trace_attempt(name).is_some_and(|it| it < own)).await?;
+        }
+        Ok(())
+    }
+
+    /// This attempt's. `None` if it is missing or damaged.
+    pub async fn read_trace(&self) -> Result<Option<Bytes>, Error> {
+        let unpack =
+            |packed: Bytes| zstd::bulk::decompress(&packed, TRACE_BYTES_MAX).ok().map(Bytes::from);
+        match self.get_checked(&self.trace_name(), unpack).await {
+            Err(Error::Lost(_)) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// That of the latest attempt which has stored one.
+    pub async fn read_latest_trace(&self) -> Result<Option<Bytes>, Error> {
+        let attempts = self.store.list(Some(&self.path)).map_ok(|it| trace_attempt(&it.location));
+        let latest = attempts.try_fold(None, |latest, it| ready(Ok(it.max(latest)))).await;
+        match latest.map_err(|error| Error::Store(error.to_string()))? {
+            Some(attempt) => self.clone().for_attempt(attempt).read_trace().await,
+            None => Ok(None),
+        }
+    }
+
+    pub(crate) async fn put_plainly(&self, name: &str, bytes: PutPayload) -> Result<(), Error> {
+        let outcome = self.store.put(&self.name(name), bytes).await;
         outcome.map(drop).map_err(|error| Error::Store(error.to_string()))
     }
 
-    /// `None` if it is missing or damaged.
-    pub async fn read_trace(&self) -> Result<Option<Bytes>, Error> {
-        match async { self.store.get(&self.name(TRACE_NAME)).await?.bytes().await }.await {
-            Ok(packed) => {
-                Ok(zstd::bulk::decompress(&packed, TRACE_BYTES_MAX).ok().map(Bytes::from))
-            }
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(Error::Store(error.to_string())),
-        }
+    /// Whether this or a clone has put that part.
+    pub(crate) fn has_put(&self, hash: [u8; 32]) -> bool {
+        self.finished_puts.lock().unwrap().contains(&hash)
     }
 
     pub(crate) fn attempt(&self) -> u32 {
@@ -132,7 +159,10 @@ impl PartStore {
         loop {
             let store = self.reserve.get().unwrap_or(&self.store);
             match store.put(&name, part.clone()).await {
-                Ok(_) => return Ok(()),
+                Ok(_) => {
+                    self.finished_puts.lock().unwrap().insert(hash);
+                    return Ok(());
+                }
                 Err(error) if contrail_store::is_full(&error) => {}
                 Err(error) => return Err(Error::Store(error.to_string())),
             }
@@ -174,7 +204,22 @@ impl PartStore {
         format!("{}-{}", self.attempt, hex::encode(&hash[..16]))
     }
 
+    /// Each attempt has its own, so that a replaced coordinator cannot overwrite its successor's.
+    fn trace_name(&self) -> String {
+        match self.attempt {
+            ..=1 => TRACE_NAME.into(),
+            attempt => format!("{ATTEMPT_PREFIX}{attempt}/{TRACE_NAME}"),
+        }
+    }
+
     fn name(&self, last: &str) -> Path {
         format!("{}/{last}", self.path).into()
     }
+}
+
+/// `None` if the object is no trace.
+fn trace_attempt(name: &Path) -> Option<u32> {
+    let (_, folder) =
+        name.as_ref().strip_suffix(TRACE_NAME)?.strip_suffix('/')?.rsplit_once('/')?;
+    folder.strip_prefix(ATTEMPT_PREFIX).map_or(Some(1), |number| number.parse().ok())
 }

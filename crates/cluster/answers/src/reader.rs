@@ -47,6 +47,7 @@ pub struct Reader {
     ready: std::vec::IntoIter<Block>,
     /// Consecutive parts, from `part` on.
     fetches: VecDeque<Task<Vec<Block>>>,
+    fetches_max: usize,
     /// `None` stands for no limit.
     memory: Option<Arc<dyn PartMemory>>,
     /// Stands in for all of that, if the answer was stored as text.
@@ -72,12 +73,26 @@ enum Next {
 impl Reader {
     pub(crate) fn new(answer: Answer, part: usize) -> Reader {
         let (ready, fetches) = Default::default();
-        Reader { answer, part, block: 0, ready, fetches, memory: None, text: None }
+        Reader {
+            answer,
+            part,
+            block: 0,
+            ready,
+            fetches,
+            fetches_max: FETCHES_MAX,
+            memory: None,
+            text: None,
+        }
     }
 
     pub(crate) fn of_text(answer: Answer, offset: u64) -> Reader {
         let text = TextReader { offset, part: Arc::default(), parsing: None };
         Reader { text: Some(text), ..Reader::new(answer, 0) }
+    }
+
+    /// For a reader that a writer's charge must cover.
+    pub(crate) fn one_part_at_a_time(self) -> Reader {
+        Reader { fetches_max: 1, ..self }
     }
 
     pub fn charged_to(self, memory: Arc<dyn PartMemory>) -> Reader {
@@ -130,7 +145,7 @@ impl Reader {
             }
             (self.part, self.block) = (self.part + 1, 0);
         }
-        for wanted in self.part + self.fetches.len()..first_held.min(self.part + FETCHES_MAX) {
+        for wanted in self.part + self.fetches.len()..first_held.min(self.part + self.fetches_max) {
             let reserve = |memory: &Arc<dyn PartMemory>| memory.try_reserve(PART_BYTES as u64);
             let _reservation = match self.memory.as_ref().map(reserve) {
                 Some(None) => break,

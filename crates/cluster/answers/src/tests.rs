@@ -12,8 +12,8 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::{
-    Answer, Error, INLINE_BYTES_MAX, PART_BYTES, PartMemory, PartStore, Reservation, SpareParts,
-    Writer,
+    Answer, Beginning, Error, INLINE_BYTES_MAX, PART_BYTES, PartMemory, PartStore, Reservation,
+    SpareParts, Writer,
 };
 
 /// Sinks 0, 2, 4 and so on, with `runs` runs at random, which take about 10 bytes each.
@@ -229,4 +229,33 @@ async fn a_cut_answer_does_not_look_whole() {
     append(&mut writer, blocks_of(&rows)).await.unwrap();
     drop(writer);
     assert!(matches!(read(&answer, None).await, Err(Error::Abandoned)));
+}
+
+#[tokio::test]
+async fn a_replaced_coordinators_late_trace_does_not_hide_its_successors() {
+    let first = PartStore::new(Arc::new(InMemory::new()), "query");
+    let attempt = |number| first.clone().for_attempt(number);
+    for number in [1, 2, 10, 1, 2] {
+        attempt(number).write_trace(number.to_string().into(), async |_| true).await.unwrap();
+    }
+    assert_eq!(attempt(10).read_trace().await.unwrap().unwrap(), "10");
+    assert_eq!(attempt(11).read_latest_trace().await.unwrap().unwrap(), "10");
+}
+
+#[tokio::test]
+async fn a_beginning_has_only_whole_rows_that_the_store_has() {
+    let (rows, stalled) = (large_rows(), stalled_folder());
+    let waiting = write(&stalled, &rows[..900]).await;
+    assert_eq!(Beginning::save(&waiting.answer(), None).await.unwrap(), None);
+
+    // The last of these rows begins in one part, fills two more, and ends in none.
+    let part_store = PartStore::new(Arc::new(InMemory::new()), "query");
+    let writer = write_with(&part_store, &rows[..=1000], &SpareParts::new(0)).await;
+    assert_eq!(Beginning::save(&writer.answer(), None).await.unwrap(), Some(rows[999].sink));
+    let mut beginning = Beginning::find(part_store.for_attempt(2)).await.unwrap().unwrap();
+    let mut text = Spelling::new(Vec::new());
+    while let Some(block) = beginning.next().await.unwrap() {
+        text.push(&block).unwrap();
+    }
+    assert!(text.finish().unwrap() == canonical_text(&rows[..1000]).as_bytes());
 }

@@ -217,7 +217,14 @@ impl Writer {
         })));
         self.tail_bytes = 0;
         self.contents.send_modify(|Contents { parts, held, tail, sinks, .. }| {
-            parts.push(Part { hash, last_sink: sinks.map_or(0, |(_, last)| last) });
+            let whole = tail.iter().map(Block::header).rfind(|header| !header.continues);
+            let earlier = parts.last().and_then(|part| part.last_whole_sink);
+            let last_whole_sink = whole.map(|header| header.sinks.last).or(earlier);
+            parts.push(Part {
+                hash,
+                last_sink: sinks.map_or(0, |(_, last)| last),
+                last_whole_sink,
+            });
             held.push_back(std::mem::take(tail));
         });
         // Hashing a part takes milliseconds, and heartbeats share this thread.

@@ -27,7 +27,7 @@ async fn black_hole() -> (TcpListener, String) {
 
 /// The executors of node-0 never answer, and it shares no work with node-1, which has another edition.
 /// So a query cannot end there, though node-0 never lets go.
-async fn site_with_a_deaf_node() -> (Site, TcpListener) {
+pub(crate) async fn site_with_a_deaf_node() -> (Site, TcpListener) {
     let (hole, nowhere) = black_hole().await;
     let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
     let [mut deaf, sound] = [0, 1].map(|index| cluster.node_settings(index).unwrap());

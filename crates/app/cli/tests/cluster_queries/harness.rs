@@ -229,7 +229,7 @@ pub(crate) async fn parts_in(store: &dyn ObjectStore, id: &str) -> Vec<object_st
         store.list(Some(&format!("answers/{id}").into())),
     );
     let names = objects.await.unwrap().into_iter().map(|object| object.location);
-    names.filter(|name| name.filename() != Some("trace")).collect()
+    names.filter(|name| !matches!(name.filename(), Some("trace" | "beginning"))).collect()
 }
 
 /// The same without what earlier attempts have left, for a query that is done.

@@ -38,6 +38,7 @@ mod spools;
 mod stalls;
 mod stored_answers;
 mod strangers;
+mod successors;
 mod upgrades;
 mod users;
 mod views;

@@ -5,7 +5,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use contrail_answers::{INLINE_BYTES_MAX, PartStore, Writer};
+use contrail_answers::{Answer, Beginning, INLINE_BYTES_MAX, PartStore, Writer};
 use contrail_api::{AnswerSummary, ApiError, ErrorCode};
 use contrail_engine::{QueryId, Run};
 use futures::FutureExt;
@@ -24,6 +24,7 @@ use super::setbacks::Effort;
 use super::state::{Event, Outcome};
 use super::work::{Destination, Product, Stop, Work};
 use super::writer_memory::WriterMemory;
+use super::writing::Blocks;
 use super::{Dependencies, Queries};
 use crate::health::HealthCondition;
 
@@ -35,9 +36,12 @@ const CHECKS_PER_FIRST_MARK: u64 = 5;
 /// After this long without word from etcd, readers are sent to look for a successor.
 const DOUBT_AFTER: Duration = LEASE_LIFE.saturating_mul(2);
 /// A coordinator that has been cut off for this long lets another node try. The time doubles with
-/// each attempt, and the last attempt keeps the job, since all nodes may be in the same state.
+/// each that has done so in a row, since all nodes may be in the same state.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(500);
-const ATTEMPTS_TO_FIND_HEALTH: u32 = 3;
+/// An attempt that was sound for this long has shown that not all nodes were.
+const SOUND_FOR_LONG: Duration = Duration::from_secs(60);
+/// How often a long answer's stored beginning is noted for a successor.
+const BEGINNING_INTERVAL: Duration = Duration::from_secs(5);
 const WRITE_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A short query is done before its client asks for results, which then need not be read back.
 const LINGER_FOR: Duration = Duration::from_secs(10);
@@ -128,12 +132,11 @@ impl Coordinator {
             room: Some(AnswerRoom::new(&queries, &self.ownership, &self.part_store)),
             may_promise_early: !queries.parts.roster.knows_other_editions(),
         };
-        let release = |run| queries.link_after(&self.ownership.record, run);
         let work = async {
-            let run = self.begin(run).await?;
             if question.across.is_none() {
-                return self.work().answer(&question, run, release, destination).await;
+                return self.write_rows(&question, run, destination).await;
             }
+            let run = self.begin(run).await?;
             let Destination { writer, may_promise_early, .. } = destination;
             let summary = queries.write_flow(&self.ownership.record, &attempt, run, writer).await?;
             self.work().store(summary, writer, &attempt, may_promise_early).await
@@ -149,7 +152,14 @@ impl Coordinator {
         let has_replaced_others =
             self.ownership.record.attempts > 1 && writer.is_stored() && attempt.is_done();
         let part_store = self.part_store.clone();
+        let may_have_beginning = has_replaced_others
+            || attempt.age() >= BEGINNING_INTERVAL
+                && writer.is_stored()
+                && part_store.packed_bytes() > 0;
         let tidy = async {
+            if may_have_beginning {
+                _ = Beginning::delete(&part_store).await;
+            }
             if has_replaced_others {
                 // Whatever is left goes when the query expires.
                 _ = part_store.delete_earlier_attempts().await;
@@ -164,6 +174,53 @@ impl Coordinator {
         };
         // Side by side, so that a slow store neither loses the trace nor keeps the answer in memory.
         tokio::join!(self.retire(), linger, queries.parts.leave.run_until_cancelled(tidy));
+    }
+
+    /// Goes on from the rows that an earlier attempt has stored, and leaves its own to a later one.
+    async fn write_rows(
+        &self,
+        question: &Question,
+        admitted: Option<Run>,
+        destination: Destination<'_>,
+    ) -> Result<Product, Stop> {
+        let (work, answer) = (self.work(), destination.writer.answer());
+        let beginning = self.find_beginning().await;
+        let run = match &beginning {
+            Some(beginning) => Some(work.resume_after(question, beginning).await?),
+            None => admitted,
+        };
+        let listed = beginning.as_ref().map(Beginning::last_sink);
+        let blocks = Blocks::new(beginning, self.begin(run).await?);
+        let release = |run| self.queries.link_after(&self.ownership.record, run);
+        tokio::select! {
+            product = work.answer(question, blocks, release, destination) => product,
+            () = self.keep_saving_beginning(&answer, listed) => unreachable!("it never returns"),
+        }
+    }
+
+    async fn find_beginning(&self) -> Option<Beginning> {
+        if self.ownership.record.failures.furthest.answer_bytes() <= INLINE_BYTES_MAX as u64 {
+            return None;
+        }
+        // The rows can be computed again, so a store that is down is not waited for.
+        let health = &self.queries.parts.health;
+        let beginning = tokio::select! {
+            found = Beginning::find(self.part_store.clone()) => found.ok()??,
+            () = health.persists(&[HealthCondition::NoStore], LEASE_LIFE) => return None,
+        };
+        tracing::info!(sink = beginning.last_sink(), "going on from the rows that are stored");
+        Some(beginning)
+    }
+
+    async fn keep_saving_beginning(&self, answer: &Answer, mut listed: Option<u64>) {
+        loop {
+            sleep(BEGINNING_INTERVAL).await;
+            let choice = self.attempt.monitor().and_then(|monitor| monitor.progress().choice);
+            // Their bookmarks save more, and serve only a successor that asks the very same query.
+            if choice.is_none_or(|choice| !choice.uses_blocks()) {
+                listed = Beginning::save(answer, listed).await.unwrap_or(listed);
+            }
+        }
     }
 
     async fn link(self, link: Link, run: Option<Run>) {
@@ -216,7 +273,7 @@ impl Coordinator {
             error = self.revocation() => Stop::Failed(error),
             () = self.watch_ownership() => Stop::LetGo,
             () = self.queries.keep_saving_trace(*id, record, &self.attempt) => Stop::LetGo,
-            () = self.is_cut_off() => Stop::LetGo,
+            () = self.is_cut_off() => Stop::CutOff,
             () = self.attempt.abandoned() => Stop::LetGo,
             () = self.queries.parts.leave.cancelled() => Stop::LetGo,
         })
@@ -244,6 +301,10 @@ impl Coordinator {
             },
             Stop::Postponed => self.pass_on_after(Duration::ZERO).await,
             Stop::LetGo => self.let_go().await,
+            Stop::CutOff => {
+                let was_sound = self.attempt.age().saturating_sub(self.cut_off_timeout());
+                self.release(was_sound < SOUND_FOR_LONG).await;
+            }
         }
     }
 
@@ -331,13 +392,13 @@ impl Coordinator {
 
     /// Returns when another node would probably do better, even with no reader there to say so.
     async fn is_cut_off(&self) {
-        let (attempts, health) = (self.ownership.record.attempts, &self.queries.parts.health);
-        if attempts > ATTEMPTS_TO_FIND_HEALTH {
-            return std::future::pending().await;
-        }
-        let persists = |conditions, span| health.persists(conditions, span);
-        cut_off_for_too_long(persists, CUT_OFF_TIMEOUT * (1 << attempts) / 2).await;
+        let persists = |conditions, span| self.queries.parts.health.persists(conditions, span);
+        cut_off_for_too_long(persists, self.cut_off_timeout()).await;
         tracing::warn!("this node is cut off, so another may do better");
+    }
+
+    fn cut_off_timeout(&self) -> Duration {
+        CUT_OFF_TIMEOUT * 2_u32.saturating_pow(self.ownership.record.failures.distrusted())
     }
 
     /// Returns once the token that asked has been revoked, unless the query can only be done by then.
@@ -460,10 +521,15 @@ impl Coordinator {
     }
 
     async fn let_go(&self) {
+        self.release(false).await;
+    }
+
+    async fn release(&self, is_for_distrust: bool) {
         tracing::info!("letting go");
         self.attempt.abandon();
         let mut record = self.record();
         record.failures.let_go();
+        record.failures.note_handover(is_for_distrust);
         // If this fails the lease runs out, which does the same more slowly.
         _ = self.queries.query_store.release(&self.ownership, &record).await;
     }

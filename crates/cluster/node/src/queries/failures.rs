@@ -36,6 +36,10 @@ pub(super) struct FailureHistory {
     transient_failures: u32,
     #[serde(default, skip_serializing_if = "Setbacks::is_empty")]
     pub(super) setbacks: Setbacks,
+    /// How many coordinators in a row have lost the job alive, since they seemed cut off. All nodes may be in
+    /// that state, so each gets twice as long as the last. Progress does not lower this, since a handover loses it.
+    #[serde(default)]
+    distrusted: u32,
     /// The mark.
     pub(super) furthest: Advance,
 }
@@ -69,6 +73,15 @@ impl FailureHistory {
         self.holder = None;
     }
 
+    pub(super) fn distrusted(&self) -> u32 {
+        self.distrusted
+    }
+
+    /// For each end of an attempt that leaves the job to another.
+    pub(super) fn note_handover(&mut self, is_for_distrust: bool) {
+        self.distrusted = if is_for_distrust { self.distrusted.saturating_add(1) } else { 0 };
+    }
+
     /// The node of a transient failure gives way to the others.
     pub(super) fn prefer_another_node(&mut self) {
         self.transient_failures = self.transient_failures.saturating_add(1);
@@ -89,7 +102,8 @@ impl FailureHistory {
         let is_further = judged.is_well_past(self.furthest);
         if is_further {
             let furthest = self.furthest.joined(judged).joined(newest);
-            *self = FailureHistory { holder: self.holder, furthest, ..FailureHistory::default() };
+            let FailureHistory { holder, distrusted, .. } = *self;
+            *self = FailureHistory { holder, distrusted, furthest, ..FailureHistory::default() };
         }
         is_further
     }
@@ -104,13 +118,17 @@ impl FailureHistory {
 }
 
 impl Advance {
-    /// A step in any count will do, since a query may replay for long without writing a row.
+    pub(super) fn answer_bytes(self) -> u64 {
+        self.answer_bytes
+    }
+
+    /// A step in any count will do, since a query may replay for long without writing a row, and a
+    /// successor may cut the run into fewer epochs.
     fn is_well_past(self, mark: Advance) -> bool {
         let is_a_step = |now: u64, then: u64| now > then.saturating_add(then / STEP_DIVISOR);
-        self > mark
-            && (is_a_step(self.answer_bytes, mark.answer_bytes)
-                || is_a_step(self.epochs_crossed.into(), mark.epochs_crossed.into())
-                || is_a_step(self.instructions, mark.instructions))
+        is_a_step(self.answer_bytes, mark.answer_bytes)
+            || is_a_step(self.epochs_crossed.into(), mark.epochs_crossed.into())
+            || is_a_step(self.instructions, mark.instructions)
     }
 
     /// No count of the mark ever falls, or the same step could be forgiven twice.
@@ -191,6 +209,33 @@ mod tests {
                 failures.move_mark(&recent);
             }
         }
+    }
+
+    #[test]
+    fn a_successor_that_replays_further_is_forgiven_though_it_has_crossed_fewer_epochs() {
+        let furthest = Advance { answer_bytes: 0, epochs_crossed: 40, instructions: 1000 };
+        let mut failures = FailureHistory { furthest, ..FailureHistory::default() };
+        [1, 2].into_iter().for_each(|node| failures.pass_to(PeerId(node)));
+        let further = Advance { epochs_crossed: 10, instructions: 2000, ..furthest };
+        assert!(failures.move_mark(&RecentAdvances([further; CHECKS_TO_SURVIVE + 1].into())));
+    }
+
+    /// Its nodes are killed from outside, one at a time, each before a task has ended.
+    #[test]
+    fn a_harmless_query_is_not_blamed_for_nodes_that_die_sooner_than_its_tasks_end() {
+        contrail_testkit::open_bug("K28", "given up", || {
+            assert!(counts(|_| 0).iter().all(|&deaths| deaths < DEATHS_TO_FAIL), "it is given up");
+        });
+    }
+
+    #[test]
+    fn only_handovers_for_distrust_in_a_row_make_anybody_wait_longer() {
+        let mut failures = FailureHistory::default();
+        let counts = [false, false, true, true, false, true].map(|is_for_distrust| {
+            failures.note_handover(is_for_distrust);
+            failures.distrusted()
+        });
+        assert_eq!(counts, [0, 0, 1, 2, 0, 1]);
     }
 
     #[test]

@@ -18,8 +18,8 @@ use super::query_store::{Owner, QuerySnapshot};
 
 /// With one doubt for each missed heartbeat, a coordinator outlasts one lost packet.
 const FIRST_DOUBTS_MAX: u32 = 3;
-/// The timeout doubles with each attempt at a query, so that two nodes which cannot hear each other do
-/// not take it in turns for ever. After this many doublings, the lease is the quicker.
+/// The timeout doubles with each coordinator in a row that was distrusted, so that two nodes which cannot
+/// hear each other do not take a query in turns for ever.
 const DOUBLINGS_MAX: u32 = 6;
 const HEARTBEAT_GRACE: Duration = Duration::from_millis(50);
 
@@ -41,7 +41,7 @@ struct Doubts {
 
 impl Relay {
     pub(super) fn new(snapshot: &QuerySnapshot, owner: Owner) -> Relay {
-        let doubts = Doubts::new(snapshot.record.attempts, snapshot.has_mark);
+        let doubts = Doubts::new(snapshot.record.failures.distrusted(), snapshot.has_mark);
         Relay { id: snapshot.id, owner, doubts }
     }
 
@@ -127,8 +127,8 @@ impl Relay {
 }
 
 impl Doubts {
-    fn new(attempts: u32, has_mark: bool) -> Doubts {
-        let count_max = FIRST_DOUBTS_MAX << attempts.saturating_sub(1).min(DOUBLINGS_MAX);
+    fn new(distrusted: u32, has_mark: bool) -> Doubts {
+        let count_max = FIRST_DOUBTS_MAX << distrusted.min(DOUBLINGS_MAX);
         let long_from = Instant::now() + if has_mark { Duration::ZERO } else { LEASE_LIFE };
         Doubts { count: 0, count_max, first_at: None, long_from }
     }
@@ -164,26 +164,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_short_query_is_taken_after_three_missed_heartbeats() {
-        assert_eq!(silence_until_given_up(&mut Doubts::new(1, false)).await, 3 * HEARTBEAT);
-    }
-
-    /// After a rolling upgrade, the fifth coordinator falls silent. A reader searches for four seconds.
-    #[test]
-    fn orderly_handovers_do_not_make_a_reader_wait_longer_than_it_searches() {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
-        let silence =
-            runtime.block_on(async { silence_until_given_up(&mut Doubts::new(5, true)).await });
-        contrail_testkit::open_bug("U5", "it waits for", || {
-            assert!(silence < Duration::from_secs(4), "it waits for {silence:?}");
-        });
+        assert_eq!(silence_until_given_up(&mut Doubts::new(0, false)).await, 3 * HEARTBEAT);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_long_query_is_left_to_a_stalled_coordinator_for_the_life_of_a_lease() {
-        let early_reader = Doubts::new(1, false);
+        let early_reader = Doubts::new(0, false);
         sleep(LEASE_LIFE).await;
-        let late_reader = Doubts::new(1, true);
+        let late_reader = Doubts::new(0, true);
         for mut doubts in [early_reader, late_reader] {
             for _stall in 0..2 {
                 assert_eq!(silence_until_given_up(&mut doubts).await, HEARTBEAT + LEASE_LIFE);

@@ -81,6 +81,12 @@ impl Sinks {
         (Query { sinks, ..self.query.clone() }, fraction)
     }
 
+    /// The query for the event that holds `sink`, and for all later ones.
+    pub(super) async fn rest_from(&self, engine: &Engine, sink: u64) -> Result<Query, Failure> {
+        let first = self.event_of(engine, sink).await?;
+        Ok(self.within(&[Range { first, ..self.events() }]).0)
+    }
+
     /// What fraction of the sinks lie no later than `sink`.
     pub(super) fn fraction_through(&self, sink: u64) -> f64 {
         self.hull.map_or(1.0, |Hull { sinks, .. }| {

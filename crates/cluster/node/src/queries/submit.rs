@@ -23,7 +23,9 @@ use crate::health::HealthCondition;
 use crate::stored::unavailable;
 
 /// Each may hold the beginning of its answer. Another node can take the query, so this is not "busy".
-pub(crate) const COORDINATED_MAX: usize = 128;
+pub(crate) const COORDINATED_MAX: usize = 192;
+/// The rest is left for the jobs of lost nodes.
+const REFUSES_FROM_COORDINATED: usize = 128;
 /// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Spread at random, so that those refused together do not return together.
@@ -173,7 +175,7 @@ impl Queries {
             self.find_workers(record.recording(), record.policy())
         )?;
         self.judge(&seen, record)?;
-        if self.coordinated() >= COORDINATED_MAX || self.parts.leave.is_cancelled() {
+        if self.coordinated() >= REFUSES_FROM_COORDINATED || self.parts.leave.is_cancelled() {
             return Err(unavailable("this node cannot coordinate another query now").into());
         }
         if !has_workers {

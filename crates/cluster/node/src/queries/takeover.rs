@@ -8,12 +8,12 @@ use contrail_engine::QueryId;
 use contrail_peers::PeerId;
 use tokio::time::{sleep, timeout};
 
-use super::Queries;
 use super::coordinator::Start;
 use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT};
 use super::query_store::{Ownership, QuerySnapshot};
 use super::setbacks::PAUSE_MIN;
 use super::state::Outcome;
+use super::{COORDINATED_MAX, Queries};
 use crate::stored::unavailable;
 
 /// What the lease and a reaper's round leave of the 3 s in which a dead machine's queries must move.
@@ -28,7 +28,11 @@ impl Queries {
         if self.parts.leave.is_cancelled() {
             return Err(unavailable("this node is leaving"));
         }
-        let Some(record) = saved.taken_by(roster.me()) else { return Ok(()) };
+        let Some(mut record) = saved.taken_by(roster.me()) else { return Ok(()) };
+        if saved.failures.holder().is_some() {
+            let is_alive = snapshot.owner.as_ref().is_some_and(|it| !roster.is_dead(it.peer.id));
+            record.failures.note_handover(is_alive);
+        }
         if let Some(holder) = saved.failures.holder().filter(|_| snapshot.owner.is_none()) {
             if holder == roster.me().peer.id && self.attempt(id).is_some_and(|it| it.is_running()) {
                 // It is about to write its key again, or else to let go.
@@ -57,6 +61,9 @@ impl Queries {
             .then(|| self.suspect_slot.clone().try_acquire_owned())
             .transpose()
             .map_err(|_| unavailable("the query is waiting for a coordinator of its own"))?;
+        if self.coordinated() >= COORDINATED_MAX {
+            return Err(unavailable("this node cannot coordinate another query now"));
+        }
         let lease = self.leases.take().await?;
         let owner = (&roster.me().peer, &lease);
         if let Some(revision) = self.query_store.take_over(&snapshot, &record, owner).await? {

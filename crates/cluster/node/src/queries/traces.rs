@@ -17,7 +17,8 @@ use crate::stored::unavailable;
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A query is done a moment before its trace is stored.
 const READ_PAUSES: [u64; 4] = [50, 100, 200, 400];
-const NO_EVENTS: &str = r#"{"traceEvents":[]}"#;
+/// The format allows further members, which viewers show as metadata.
+const MISSING: &str = r#"{"traceEvents":[],"missing":"the store has no sound trace of this job"}"#;
 
 impl Queries {
     pub(crate) async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError> {
@@ -28,13 +29,14 @@ impl Queries {
         if let Some(monitor) = self.attempt(id).and_then(|attempt| attempt.monitor()) {
             return Ok(monitor.trace(&self.node_names()).into());
         }
+        let part_store = self.part_store(id).for_attempt(record.attempts);
         for pause in READ_PAUSES {
-            if let Some(trace) = self.part_store(id).read_trace().await.map_err(unavailable)? {
+            if let Some(trace) = part_store.read_trace().await.map_err(unavailable)? {
                 return Ok(trace);
             }
             sleep(Duration::from_millis(pause)).await;
         }
-        Ok(NO_EVENTS.into())
+        Ok(part_store.read_latest_trace().await.map_err(unavailable)?.unwrap_or(MISSING.into()))
     }
 
     /// Never returns.
@@ -50,7 +52,7 @@ impl Queries {
         let names = self.node_names();
         if let Ok(trace) = tokio::task::spawn_blocking(move || monitor.trace(&names)).await {
             let has_room = |bytes| self.charge_trace(id, record, bytes);
-            _ = self.part_store(id).write_trace(trace, has_room).await;
+            _ = self.part_store(id).for_attempt(record.attempts).write_trace(trace, has_room).await;
         }
     }
 }

@@ -1,15 +1,16 @@
 //! One attempt's work on a query or a link, which is the same on a cluster and on one machine.
 
-use contrail_answers::Writer;
+use contrail_answers::{Beginning, Writer};
 use contrail_api::{AnswerSummary, ApiError, ErrorCode};
 use contrail_engine::{Engine, Failure, QueryId, Run};
+use contrail_query::Query;
 
 use super::answer_room::AnswerRoom;
 use super::attempt::{Attempt, Phase};
 use super::failures::DEATHS_TO_QUARANTINE;
 use super::record::{Job, Link, Question, Record};
 use super::state::Outcome;
-use super::writing::{WriteError, write_answer};
+use super::writing::{Blocks, WriteError, write_answer};
 use crate::stored::unavailable;
 
 /// The rest of such a text is hashed in no more time than a promise takes, so the promise waits for that.
@@ -54,6 +55,8 @@ pub(super) enum Stop {
     Postponed,
     /// The node is leaving, the job has another coordinator, or the answer must be written afresh.
     LetGo,
+    /// The node lacks its peers, or it alone lacks the store.
+    CutOff,
 }
 
 impl<'a> Work<'a> {
@@ -82,23 +85,34 @@ impl<'a> Work<'a> {
     pub(super) async fn resume(&self) -> Result<Run, Failure> {
         let Work { engine, id, record } = self;
         match record.job {
-            Job::Query(ref question) => {
-                let is_suspect = record.failures.lost().len() >= DEATHS_TO_QUARANTINE;
-                let (recording, query) = (question.recording, question.query.clone());
-                let attempt = (record.attempts, is_suspect);
-                engine.resume(*id, attempt, recording, query, question.source()).await
-            }
+            Job::Query(ref question) => self.resume_as(question, question.query.clone()).await,
             Job::Link(Link { recording, policy }) => {
                 engine.resume_link(*id, recording, policy, record.share.is_unasked).await
             }
         }
     }
 
+    /// Like [`Work::resume`], but it computes only the rows that the `beginning` lacks.
+    pub(super) async fn resume_after(
+        &self,
+        question: &Question,
+        beginning: &Beginning,
+    ) -> Result<Run, Failure> {
+        let sinks = question.sinks(&self.engine).await?;
+        self.resume_as(question, sinks.rest_from(&self.engine, beginning.last_sink()).await?).await
+    }
+
+    async fn resume_as(&self, question: &Question, query: Query) -> Result<Run, Failure> {
+        let Work { engine, id, record } = self;
+        let attempt = (record.attempts, record.failures.lost().len() >= DEATHS_TO_QUARANTINE);
+        engine.resume(*id, attempt, question.recording, query, question.source()).await
+    }
+
     /// `release` gets the run as soon as the workers are no longer needed, however long the store takes.
     pub(super) async fn answer(
         &self,
         question: &Question,
-        run: Run,
+        blocks: impl Into<Blocks>,
         release: impl FnOnce(Run),
         Destination { writer, attempt, bytes_max, room, may_promise_early }: Destination<'_>,
     ) -> Result<Product, Stop> {
@@ -106,7 +120,8 @@ impl<'a> Work<'a> {
         // An answer that users were told of is stored, whatever the limits have become since.
         let limits =
             if state.told_answer().is_some() { (u64::MAX, None) } else { (bytes_max, room) };
-        let summary = write_answer(&self.engine, question, (run, release), writer, limits).await?;
+        let summary =
+            write_answer(&self.engine, question, (blocks.into(), release), writer, limits).await?;
         if summary.on_demand {
             return Ok(Product::OnDemand(summary));
         }
@@ -165,7 +180,7 @@ impl Stop {
     pub(super) fn into_error(self) -> ApiError {
         match self {
             Stop::Failed(error) | Stop::TransientFailure(error) => error,
-            Stop::Postponed | Stop::LetGo => unavailable("the work was interrupted"),
+            Stop::Postponed | Stop::LetGo | Stop::CutOff => unavailable("the work was interrupted"),
         }
     }
 }

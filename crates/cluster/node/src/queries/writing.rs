@@ -5,11 +5,11 @@
 //! a sample of all its sinks is computed beside it, and settles the matter. An answer for which its user
 //! has no room left in the store is given up in the same way.
 
-use contrail_answers::{INLINE_BYTES_MAX, Writer};
+use contrail_answers::{Beginning, INLINE_BYTES_MAX, Writer};
 use contrail_api::AnswerSummary;
 use contrail_engine::{Admission, Engine, Failure, Run};
 use contrail_query::Range;
-use contrail_query::sets::Block;
+use contrail_query::sets::{Block, Cursor};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 
 use super::answer_room::AnswerRoom;
@@ -32,6 +32,14 @@ pub(super) enum WriteError {
     Store(contrail_answers::Error),
 }
 
+/// An answer's blocks: those that an earlier attempt has stored, and then those of a run for the rest.
+pub(super) struct Blocks {
+    beginning: Option<Beginning>,
+    run: Run,
+    /// The two may overlap.
+    cursor: Cursor,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Size {
     rows: u64,
@@ -44,7 +52,7 @@ struct Size {
 pub(super) async fn write_answer(
     engine: &Engine,
     question: &Question,
-    (mut run, release): (Run, impl FnOnce(Run)),
+    (mut blocks, release): (Blocks, impl FnOnce(Run)),
     writer: &mut Writer,
     (bytes_max, mut room): (u64, Option<AnswerRoom<'_>>),
 ) -> Result<AnswerSummary, WriteError> {
@@ -55,14 +63,14 @@ pub(super) async fn write_answer(
         && sampled.is_none_or(|size: Size| size.weight() <= bytes_max)
     {
         let block = tokio::select! {
-            block = run.next() => block.map_err(WriteError::Engine)?,
+            block = blocks.next() => block?,
             size = &mut sample => {
                 sampled = size;
                 continue;
             }
         };
         let Some(block) = block else {
-            release(run);
+            release(blocks.run);
             return writer.close().map_err(WriteError::Store);
         };
         beginning.add(&block);
@@ -84,13 +92,13 @@ pub(super) async fn write_answer(
         };
         let fraction = sinks.fraction_through(last_sink);
         let forecast = beginning.extrapolated(fraction);
-        if forecast.weight() > bytes_max && !is_sampling && run.monitor().reads_graph() {
+        if forecast.weight() > bytes_max && !is_sampling && blocks.run.monitor().reads_graph() {
             is_sampling = true;
             sample.set(take_sample(engine, question, sinks.clone(), fraction, bytes_max).fuse());
         }
     }
     // The run's tasks would keep their memory, which the sample may be waiting for.
-    release(run);
+    release(blocks.run);
     if !sample.is_terminated() {
         sampled = sample.await;
     }
@@ -134,6 +142,37 @@ fn stripes(events: Range, most: u64, fraction: f64) -> Vec<Range> {
         Range { first, last: first + length - 1 }
     };
     (0..most.min(count(events) as u64)).map(stripe).collect()
+}
+
+impl Blocks {
+    pub(super) fn new(beginning: Option<Beginning>, run: Run) -> Blocks {
+        Blocks { beginning, run, cursor: Cursor::default() }
+    }
+
+    /// It is safe to cancel.
+    async fn next(&mut self) -> Result<Option<Block>, WriteError> {
+        loop {
+            let stored = match &mut self.beginning {
+                Some(beginning) => beginning.next().await.map_err(WriteError::Store)?,
+                None => None,
+            };
+            let block = match stored {
+                None => self.run.next().await.map_err(WriteError::Engine)?,
+                stored => stored,
+            };
+            let Some(block) = block else { return Ok(None) };
+            let new = self.cursor.feed(block).map_err(|error| WriteError::Store(error.into()))?;
+            if new.is_some() {
+                return Ok(new);
+            }
+        }
+    }
+}
+
+impl From<Run> for Blocks {
+    fn from(run: Run) -> Blocks {
+        Blocks::new(None, run)
+    }
 }
 
 impl Size {
