@@ -50,6 +50,8 @@ const RESPONSE_BYTES_MAX: usize = 64 << 20;
 const PAGE_BYTES: usize = 2 << 20;
 /// Until a page has shown how large the values are.
 const FIRST_PAGE_KEYS: i64 = 128;
+/// Without their values, so many keys make about one page.
+const KEYS_AHEAD: i64 = 20_000;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
@@ -165,24 +167,40 @@ impl Etcd {
         keys_per_page_max: i64,
     ) -> Result<Vec<KeyValue>, Error> {
         let end = format!("{}0", prefix.strip_suffix('/').expect("the prefix ends with a slash"));
-        let (mut found, mut start, mut revision) = (Vec::new(), prefix.to_owned(), 0);
-        let mut keys = FIRST_PAGE_KEYS;
-        loop {
-            let options =
-                GetOptions::new().with_range(&*end).with_limit(keys.min(keys_per_page_max));
-            let mut page = self.range(&start, options.with_revision(revision)).await?;
-            if revision == 0 {
-                revision = page.header().map_or(0, |header| header.revision());
+        let first =
+            GetOptions::new().with_range(&*end).with_limit(FIRST_PAGE_KEYS.min(keys_per_page_max));
+        let mut first = self.range(prefix, first).await?;
+        let revision = first.header().map_or(0, |header| header.revision());
+        let until = |end: &[u8]| GetOptions::new().with_range(end).with_revision(revision);
+        let (mut found, mut has_more) = (first.take_kvs(), first.more());
+        let (mut start, mut page_keys) = (key_after(&found), keys_per_page_like(&found));
+        // etcd counts all of a range, whatever its limit. So the keys come first, to give each page a near end.
+        while has_more {
+            let keys = until(end.as_bytes()).with_keys_only().with_limit(KEYS_AHEAD);
+            let keys = self.range_from(&start, keys).await?;
+            let mut ahead = keys.kvs();
+            has_more = keys.more() && !ahead.is_empty();
+            while !ahead.is_empty() {
+                let (page, rest) =
+                    ahead.split_at(page_keys.min(keys_per_page_max as usize).clamp(1, ahead.len()));
+                // A key alone has no checksum, so a damaged one must not decide what is read.
+                let next = match has_more || !rest.is_empty() {
+                    true => key_after(page).max(start.clone()).min(end.clone().into()),
+                    false => end.clone().into(),
+                };
+                let page = self.range_from(&start, until(&next)).await?.take_kvs();
+                (ahead, start, page_keys) = (rest, next, keys_per_page_like(&page));
+                found.extend(page);
             }
-            let bytes: usize = page.kvs().iter().map(|it| it.key().len() + it.value().len()).sum();
-            keys = (PAGE_BYTES * page.kvs().len()).div_ceil(bytes.max(1)) as i64;
-            found.extend(page.take_kvs());
-            let Some(last) = found.last().filter(|_| page.more()) else { return Ok(found) };
-            start = format!("{}\0", String::from_utf8_lossy(last.key()));
         }
+        Ok(found)
     }
 
     pub async fn range(&self, key: &str, options: GetOptions) -> Result<GetResponse, Error> {
+        self.range_from(key.as_bytes(), options).await
+    }
+
+    async fn range_from(&self, key: &[u8], options: GetOptions) -> Result<GetResponse, Error> {
         let mut response = self.txn(Txn::new().and_then([TxnOp::get(key, Some(options))])).await?;
         Ok(response.gets.pop().expect("a lone get has one response"))
     }
@@ -215,6 +233,16 @@ impl Etcd {
             Err(error) => Err(error),
         }
     }
+}
+
+/// The least key beyond these, which are in order.
+fn key_after(entries: &[KeyValue]) -> Vec<u8> {
+    [entries.last().map_or(&[][..], KeyValue::key), &[0]].concat()
+}
+
+fn keys_per_page_like(page: &[KeyValue]) -> usize {
+    let bytes: usize = page.iter().map(|it| it.key().len() + it.value().len()).sum();
+    (PAGE_BYTES * page.len()).div_ceil(bytes.max(1))
 }
 
 async fn send(client: Client, txn: &Txn) -> Result<TxnResponse, etcd_client::Error> {
