@@ -74,11 +74,12 @@ async fn query_results(
     let memory = service.quotas().large_sets_for(&token.user);
     let (id, range) = (parse_id(&id)?, SinkRange { after, through });
     super::flows::refuse_a_flow(&*service, id).await?;
-    if is_from_first_release(version, &headers)
+    if is_from_first_release(version, &headers, format)
         && let Some(kept_from) = service.status(id).await?.kept_from
     {
         let reason = format!(
-            "upgrade this program, which cannot show that an answer is clipped. {kept_from}"
+            "upgrade this program, which cannot show that an answer is clipped. If it is your own, \
+             let it send its name as its User-Agent. {kept_from}"
         );
         return Err(ApiError::new(ErrorCode::MalformedRequest, reason));
     }
@@ -111,12 +112,19 @@ async fn query_results(
     Ok((headers, body).into_response())
 }
 
-/// The commands of 0.1.0 do not say their version. Unlike later ones they ask for compact rows, and
-/// unlike other programs that do, they speak HTTP/2 and name no user agent.
-fn is_from_first_release(version: Version, headers: &HeaderMap) -> bool {
-    version == Version::HTTP_2
-        && !headers.contains_key(header::USER_AGENT)
-        && headers.get(header::ACCEPT).is_some_and(|accepted| accepted == COMPACT_ROWS)
+/// The clients of 0.1.0 do not say their version. Unlike later ones they ask for text. Its Python names
+/// only its HTTP library. Its commands speak HTTP/2, accept compact rows, and name no user agent.
+fn is_from_first_release(version: Version, headers: &HeaderMap, format: ResultsFormat) -> bool {
+    match headers.get(header::USER_AGENT) {
+        Some(agent) => {
+            matches!(format, ResultsFormat::Canonical)
+                && agent.as_bytes().starts_with(b"python-httpx/")
+        }
+        None => {
+            version == Version::HTTP_2
+                && headers.get(header::ACCEPT).is_some_and(|accepted| accepted == COMPACT_ROWS)
+        }
+    }
 }
 
 #[async_trait::async_trait]
