@@ -78,9 +78,11 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             if let Some(moment) = at {
                 listed = moment.select(listed);
             }
-            // A cluster of an earlier version has no followers to show.
-            let followers =
-                if json { Vec::new() } else { client.followers().await.unwrap_or_default() };
+            let followers = if json { Ok(Vec::new()) } else { client.followers().await };
+            let followers = followers.unwrap_or_else(|error| {
+                say!("The graphs of live runs are left out: {error}");
+                Vec::new()
+            });
             print_with(listed.into_iter().cloned().collect(), &followers, json)
         }
         Some(Action::Rename { recording, name }) => {

@@ -187,8 +187,7 @@ async fn grow(
     bench
         .report
         .line(format_args!("at the design's rate, all runs together take {} cores", number(cores)));
-    // Version 0.1.0 has no followers.
-    for follower in cluster.client().followers().await.unwrap_or_default() {
+    for follower in cluster.client().followers().await? {
         let percent = 100 * follower.linked_until.0 / end;
         let (megabytes, stop) =
             (follower.stored_bytes.0 >> 20, follower.stopped.unwrap_or_default());
