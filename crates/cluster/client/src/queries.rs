@@ -158,6 +158,6 @@ pub(crate) fn query_path(id: &str, action: &str) -> String {
     format!("/v1/queries/{id}{action}")
 }
 
-fn fresh_key() -> String {
+pub(crate) fn fresh_key() -> String {
     format!("{:032x}", rand::random::<u128>())
 }

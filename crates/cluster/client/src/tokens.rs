@@ -1,8 +1,8 @@
 //! Signing on, managing tokens, and reading the audit log.
 
 use contrail_api::{
-    ACCEPTS_PENDING, AuditFilter, AuditPage, DeviceAuthorization, IssuedToken, NewToken,
-    RevokedToken, SignOnGrant, SignOnOutcome, Token, TokenList,
+    ACCEPTS_PENDING, AuditFilter, AuditPage, DeviceAuthorization, IDEMPOTENCY_KEY, IssuedToken,
+    NewToken, RevokedToken, SignOnGrant, SignOnOutcome, Token, TokenList,
 };
 
 use crate::{Client, Error, Method};
@@ -30,7 +30,11 @@ impl Client {
     }
 
     pub async fn issue_token(&self, request: &NewToken) -> Result<IssuedToken, Error> {
-        self.json(|node| node.request(Method::POST, "/v1/tokens").json(request)).await
+        let key = crate::queries::fresh_key();
+        self.json(|node| {
+            node.request(Method::POST, "/v1/tokens").header(IDEMPOTENCY_KEY, &key).json(request)
+        })
+        .await
     }
 
     pub async fn tokens(&self) -> Result<Vec<Token>, Error> {

@@ -132,13 +132,29 @@ impl Tokens {
         request: NewToken,
         issued_by: &str,
     ) -> Result<IssuedToken, ApiError> {
+        self.issue_once(request, issued_by, Secret::generate()).await
+    }
+
+    /// If the secret has been issued already, this gives that token again.
+    pub(crate) async fn issue_once(
+        &self,
+        request: NewToken,
+        issued_by: &str,
+        secret: Secret,
+    ) -> Result<IssuedToken, ApiError> {
         let NewToken { user, administrator, groups, valid_seconds } = request;
         let copy = self.copy_as_of(Instant::now()).await?;
+        if let Some(earlier) = copy.by_id.get(&secret.hash()[..ID_LENGTH]) {
+            return Ok(IssuedToken {
+                token: earlier.token.clone(),
+                secret: secret.reveal().into(),
+            });
+        }
         let user = user_names::spelling(&self.etcd, &self.catalog, &user, &copy.users()).await?;
         let issued_by = Some(issued_by.into());
         let token = Token { user, administrator, groups, issued_by, ..Token::default() };
         let valid_seconds = valid_seconds.unwrap_or(DEFAULT_VALID_SECONDS).into();
-        self.create(token, valid_seconds, &copy, BTreeSet::new()).await
+        self.create(token, secret, valid_seconds, &copy, BTreeSet::new()).await
     }
 
     pub(crate) async fn begin_session(
@@ -170,18 +186,18 @@ impl Tokens {
         };
         let ends = surplus(signed_out).into_iter().chain(surplus(others)).collect();
         let token = Token { user, administrator, groups, signed_on: true, ..Token::default() };
-        self.create(token, session_seconds, &copy, ends).await
+        self.create(token, Secret::generate(), session_seconds, &copy, ends).await
     }
 
     /// An entry that has changed since `copy` is not forgotten, since it may have been revoked.
     async fn create(
         &self,
         mut token: Token,
+        secret: Secret,
         valid_seconds: u64,
         copy: &TableCopy,
         mut forgotten: BTreeSet<String>,
     ) -> Result<IssuedToken, ApiError> {
-        let secret = Secret::generate();
         token.expires_unix_seconds =
             Some((unix_milliseconds() / 1000).saturating_add(valid_seconds));
         let entry = Entry::new(secret.hash(), token);

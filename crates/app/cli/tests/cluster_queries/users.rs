@@ -1,6 +1,7 @@
 //! Users' names, and locking a user out.
 
-use contrail_api::{ErrorCode, NewToken};
+use contrail_api::{ErrorCode, IDEMPOTENCY_KEY, IssuedToken, NewToken};
+use contrail_client::{Client, Method, Node};
 
 use crate::api::code;
 use crate::harness::Site;
@@ -28,11 +29,9 @@ async fn all_tokens_that_a_leaver_holds_or_has_issued_can_be_revoked() {
 
     site.ok("token revoke --user leaver", "").await;
     assert_eq!(code(leaver.session().await), ErrorCode::Unauthenticated);
-    // A request that had to be repeated may have issued a second token.
     let mut issued = site.client.tokens().await.unwrap();
     issued.retain(|token| token.issued_by.as_deref() == Some("leaver"));
-    assert!(issued.contains(&script.session().await.unwrap()));
-    assert!(issued.iter().all(|token| token.user == "script"));
+    assert_eq!(issued, [script.session().await.unwrap()]);
     let listed = site.ok("token list --issued-by leaver", "").await;
     let ids = Vec::from_iter(listed.lines().map(|line| line.split(' ').next().unwrap()));
     assert_eq!(ids, Vec::from_iter(issued.iter().map(|token| &token.id)));
@@ -40,4 +39,20 @@ async fn all_tokens_that_a_leaver_holds_or_has_issued_can_be_revoked() {
     assert_eq!(code(script.session().await), ErrorCode::Unauthenticated);
     bystander.session().await.unwrap();
     assert!(!site.run("token revoke --user mistyped", "").await.status.success());
+    a_repeated_request_issues_one_token_which_no_other_administrator_can_get(&site).await;
+}
+
+async fn a_repeated_request_issues_one_token_which_no_other_administrator_can_get(site: &Site) {
+    let request = NewToken { user: "once".into(), ..NewToken::default() };
+    let post = |node: &Node| {
+        node.request(Method::POST, "/v1/tokens")
+            .header(IDEMPOTENCY_KEY, "sixteen letters!")
+            .json(&request)
+    };
+    let issue = async |client: &Client| client.json::<IssuedToken>(post).await.unwrap().secret;
+    let first = issue(&site.client).await;
+    assert_eq!(issue(&site.client).await, first);
+    assert_eq!(site.ok("token list", "").await.matches("once").count(), 1);
+    let other = site.through_as(0, site.ok("token issue other --administrator", "").await.trim());
+    assert_ne!(issue(&other).await, first);
 }

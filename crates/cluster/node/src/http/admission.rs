@@ -306,7 +306,7 @@ async fn until_withdrawn(
     }
 }
 
-fn bearer(headers: &HeaderMap) -> Result<Secret, ApiError> {
+pub(super) fn bearer(headers: &HeaderMap) -> Result<Secret, ApiError> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.split_once(' ')) {
         Some((scheme, secret)) if !secret.is_empty() && scheme.eq_ignore_ascii_case("bearer") => {

@@ -7,15 +7,20 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use contrail_api::{
-    ACCEPTS_PENDING, ApiError, IssuedToken, NewToken, RevokedToken, Token, TokenList,
+    ACCEPTS_PENDING, ApiError, IDEMPOTENCY_KEY, IssuedToken, NewToken, RevokedToken, Token,
+    TokenList,
 };
+use contrail_settings::Secret;
 use utoipa_axum::routes;
 
 use super::Routes;
+use super::admission::bearer;
 use super::audit::AuditNote;
-use super::extract::{Administrator, Caller, JsonBody, Path};
+use super::extract::{Administrator, Caller, JsonBody, Path, malformed};
 use crate::Node;
-use crate::stored::unavailable;
+use crate::stored::{encode, unavailable};
+
+const IDEMPOTENCY_KEY_BYTES_MIN: usize = 16;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -25,6 +30,9 @@ pub(super) fn routes() -> Routes {
 }
 
 /// Issues a token. For administrators.
+///
+/// Equal requests with the same `Idempotency-Key` get the same token. The key must be random, and
+/// have at least 16 bytes.
 #[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = NewToken,
     responses((status = OK, body = IssuedToken), (status = "default", body = ApiError)))]
 async fn issue_token(
@@ -32,11 +40,28 @@ async fn issue_token(
     _: Administrator,
     Caller(caller): Caller,
     Extension(audit): Extension<AuditNote>,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<NewToken>,
 ) -> Result<Json<IssuedToken>, ApiError> {
-    let issued = node.tokens.issue(request, &caller.user).await?;
+    let issued = match repeatable_secret(&headers, &request)? {
+        Some(secret) => node.tokens.issue_once(request, &caller.user, secret).await?,
+        None => node.tokens.issue(request, &caller.user).await?,
+    };
     audit.amend(|action| action.detail = Some(describe(&issued.token)));
     Ok(Json(issued))
+}
+
+/// No node keeps a secret, so a repeat can get the same one only if its request decides it.
+fn repeatable_secret(headers: &HeaderMap, request: &NewToken) -> Result<Option<Secret>, ApiError> {
+    let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
+    if key.len() < IDEMPOTENCY_KEY_BYTES_MIN {
+        return Err(malformed(format!(
+            "a token's idempotency key has at least {IDEMPOTENCY_KEY_BYTES_MIN} random bytes"
+        )));
+    }
+    let material = encode(&(bearer(headers)?.reveal(), key.as_bytes(), request));
+    let secret = blake3::derive_key("contrail issued token, version 1", &material);
+    Ok(Some(Secret::new(hex::encode(secret))))
 }
 
 /// Lists every token, without its secret. For administrators.
