@@ -73,6 +73,13 @@ impl Listener {
     }
 }
 
+impl Stranger {
+    /// Its host's address, or for IPv6 its network's.
+    pub fn source(&self) -> IpAddr {
+        self.source
+    }
+}
+
 impl Drop for Stranger {
     fn drop(&mut self) {
         self.strangers.lock().unwrap().remove(self.source, self.arrival);

@@ -242,6 +242,13 @@ mod tests {
         assert!(pool.try_take("ann", 17).is_err() && pool.try_take("ann", 16).is_ok());
     }
 
+    #[test]
+    fn a_few_greedy_users_leave_a_view_for_the_next() {
+        let pool = FairPool::new("views", VIEWS);
+        let _taken = ["ann", "bob", "cy"].map(|user| take_all(&pool, user));
+        contrail_testkit::open_bug("K20", "no room", || drop(pool.try_take("di", 1).unwrap()));
+    }
+
     #[tokio::test]
     async fn a_waiter_gets_what_another_permit_gives_back() {
         let pool = FairPool::new("things", 4);

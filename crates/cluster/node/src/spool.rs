@@ -30,7 +30,7 @@ pub(crate) struct Spool {
 
 enum Order {
     Append(RoundId, Vec<u8>),
-    Confirm(oneshot::Sender<()>),
+    Confirm(oneshot::Sender<bool>),
     Sync(RoundId),
     Remove(RoundId),
 }
@@ -56,12 +56,11 @@ impl Spool {
         _ = self.orders.try_send(Order::Append(round, line_of(body)));
     }
 
-    /// Returns once the kernel has all that was appended so far.
-    pub(crate) async fn confirm(&self) {
+    /// Returns once the kernel has all that was appended so far. False if the disk fails, or is too slow.
+    pub(crate) async fn confirm(&self) -> bool {
         let (sender, written) = oneshot::channel();
-        if self.orders.try_send(Order::Confirm(sender)).is_ok() {
-            _ = tokio::time::timeout(WRITE_TIMEOUT, written).await;
-        }
+        self.orders.try_send(Order::Confirm(sender)).is_ok()
+            && tokio::time::timeout(WRITE_TIMEOUT, written).await == Ok(Ok(true))
     }
 
     /// For a round that must wait for the store, and so should outlive a loss of power too.
@@ -92,7 +91,7 @@ impl Writer {
                     }
                     self.has_failed = outcome.is_err();
                 }
-                Order::Confirm(sender) => _ = sender.send(()),
+                Order::Confirm(sender) => _ = sender.send(!self.has_failed),
                 Order::Sync(round) => {
                     let folder = self.disk.folder();
                     for path in [&round.file(folder), folder] {

@@ -22,9 +22,6 @@ use crate::strangers::trusting;
 
 const MIRRORED: &str = "/contrail/audit/unstored/";
 
-/// After this, a node answers although its disk has not taken the entry yet.
-const SPOOL_TIMEOUT: Duration = Duration::from_millis(500);
-
 pub(crate) async fn entries(site: &Site, filter: &str) -> Vec<AuditEntry> {
     let log = site.ok(&format!("audit --json {filter}"), "").await;
     log.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
@@ -34,39 +31,70 @@ pub(crate) async fn entries(site: &Site, filter: &str) -> Vec<AuditEntry> {
 async fn a_node_that_is_killed_stores_its_entries_when_it_is_back() {
     let site = Site::start(1).await;
     let ann = site.through_as(0, &site.token_for("ann").await.secret);
-    site.on(GATEWAYS, TestCluster::kill);
-    let once = ask_repeatedly(&ann, "/v1/session?once", 1).await;
-    let twice = ask_repeatedly(&ann, "/v1/session?twice", 2).await;
-    site.on(&["node-0"], TestCluster::kill);
-    site.on(GATEWAYS, TestCluster::start);
-    site.on(&["node-0"], TestCluster::start);
+    let spool = site.cluster.node_settings(0).unwrap().data.join("audit");
+    for disk in ["sound", "failed"] {
+        site.on(GATEWAYS, TestCluster::kill);
+        let paths = [1, 2].map(|times| format!("/v1/session?{disk}-{times}"));
+        let once = ask_repeatedly(&ann, &paths[0], 1).await;
+        let twice = ask_repeatedly(&ann, &paths[1], 2).await;
+        site.on(&["node-0"], TestCluster::kill);
+        site.on(GATEWAYS, TestCluster::start);
+        site.on(&["node-0"], TestCluster::start);
 
-    let counted = async |request: &str| -> u32 {
-        let entries = entries(&site, "--user ann").await;
-        entries.iter().filter(|it| it.action.request == request).map(|it| it.count).sum()
-    };
-    for (request, expected) in [("GET /v1/session?once", once), ("GET /v1/session?twice", twice)] {
-        let count = counted(request).await;
-        assert!(expected.contains(&count), "{request} counts {count}, and not {expected:?}");
+        for (path, expected) in paths.iter().zip([once, twice]) {
+            let mut entries = entries(&site, "--user ann").await;
+            entries.retain(|entry| entry.action.request == format!("GET {path}"));
+            let count = entries.iter().map(|entry| entry.count).sum();
+            assert!(expected.contains(&count), "{path} counts {count}, and not {expected:?}");
+        }
+        if disk == "sound" {
+            site.on(&["node-0"], TestCluster::kill);
+            _ = std::fs::remove_dir_all(&spool);
+            std::fs::write(&spool, "no folder can be made here").unwrap();
+            site.on(&["node-0"], TestCluster::start);
+            ann.session().await.unwrap();
+        }
     }
 }
 
 /// Returns what the log may count. That is exactly `times`, unless a stall has made the client send a
-/// request again, or the node go on without its disk.
+/// request again.
 async fn ask_repeatedly(client: &Client, path: &str, times: u32) -> RangeInclusive<u32> {
-    let (mut certain, sent) = (1, Cell::new(0));
-    for time in 1..=times {
+    let sent = Cell::new(0);
+    for _ in 0..times {
         let request = |node: &Node| {
             sent.set(sent.get() + 1);
             node.request(Method::GET, path)
         };
-        let began = Instant::now();
         client.exchange(request, |response| response.text()).await.unwrap();
-        if began.elapsed() < SPOOL_TIMEOUT {
-            certain = time;
-        }
     }
-    certain..=sent.get()
+    times..=sent.get()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_refusals_and_counts_stay_in_the_log_when_their_machine_is_destroyed() {
+    let site = Site::start(1).await;
+    let ann = site.through_as(0, &site.token_for("ann").await.secret);
+    site.on(GATEWAYS, TestCluster::kill);
+    assert_eq!(code(get(&ann, "/v1/recordings/guess").await), ErrorCode::UnknownRecording);
+    assert_eq!(code(get(&ann, "/v1/tokens").await), ErrorCode::Forbidden);
+    let begin = |node: &Node| node.request(Method::POST, "/v1/uploads").json(&"no upload");
+    assert_eq!(code(ann.json::<()>(begin).await), ErrorCode::MalformedRequest);
+    // More than etcd would count in place of a slow disk.
+    let asked = *ask_repeatedly(&ann, "/v1/session", 300).await.start();
+    destroy_machine(&site, 0);
+    site.on(GATEWAYS, TestCluster::start);
+    site.on(&["node-0"], TestCluster::start);
+    let logged = entries(&site, "--user ann").await;
+    let count = |request: &str| -> u32 {
+        logged.iter().filter(|it| it.action.request == request).map(|it| it.count).sum()
+    };
+    for request in ["GET /v1/recordings/guess", "GET /v1/tokens", "POST /v1/uploads"] {
+        assert!(count(request) > 0, "{request} is not in {logged:?}");
+    }
+    contrail_testkit::open_bug("K19", "uncounted", || {
+        assert!(count("GET /v1/session") >= asked, "a repeat is uncounted")
+    });
 }
 
 /// Kills a node and deletes its disk.

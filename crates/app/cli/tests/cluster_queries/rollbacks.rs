@@ -1,16 +1,23 @@
 //! A cluster whose etcd goes back, or is emptied, under running nodes.
 
+#[path = "../../../../cluster/node/src/sign_on/mock_provider.rs"]
+mod mock_provider;
+
 use std::time::Duration;
 
-use contrail_api::{ClaimChoice, ErrorCode, QueryState};
+use contrail_api::{ClaimChoice, ErrorCode, QueryState, SignOnGrant, SignOnOutcome};
+use contrail_client::Client;
 use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use object_store::memory::InMemory;
+use serde_json::json;
+use tokio::task::block_in_place;
 
+use self::mock_provider::MockProvider;
 use crate::access::connect_to_etcd;
 use crate::api::{code, get};
 use crate::audit::destroy_machine;
-use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
+use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, spawn_node};
 use crate::strangers::trusting;
 
 /// What nodes keep in etcd. The launcher's keys, and those under leases, are left alone.
@@ -184,7 +191,21 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
     const OWNER: &str = "Ann+o'Neil@example.com";
-    let site = Site::start(1).await;
+    let provider = MockProvider::start().await;
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+    let mut settings = cluster.node_settings(0).unwrap();
+    let sign_on = json!({"issuer": provider.state().issuer, "client_id": "contrail", "recheck_seconds": 36_000});
+    settings.access.sign_on = Some(serde_json::from_value(sign_on).unwrap());
+    let mut node = spawn_node(&cluster, &settings);
+    let site = Site::around(cluster, 1).await;
+    let sign_on = async |client: &Client, account: &str, address: &str| {
+        // The code names the account, since a request that was given up may reach the provider late.
+        let grant = SignOnGrant::DeviceCode(json!({"sub": account, "email": address}).to_string());
+        client.sign_on(&grant).await.map(|outcome| match outcome {
+            SignOnOutcome::Issued(issued) => site.through_as(0, &issued.secret),
+            pending => panic!("{pending:?}"),
+        })
+    };
     let (etcd, copy) = (connect_to_etcd(&site).await, InMemory::new());
     let run = site.record_echo(1).await.parse().unwrap();
     site.client.download(run, &copy, &|_, _| ()).await.unwrap();
@@ -200,7 +221,13 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
     let operate = async |action: &str, input: &str| {
         site.ok(&format!("cluster {action} --dir {folder}"), input).await
     };
+    let mut session = sign_on(&site.client, "hers", OWNER).await.unwrap();
+    let signed_out = sign_on(&site.client, "hers", OWNER).await.unwrap();
     let mut backup = operate("backup", "").await;
+    eventually("she is signed out", async || {
+        !signed_out.end_session().await.is_ok_and(|it| it.pending)
+    })
+    .await;
     revoke(&site, &leaver.session().await.unwrap().id).await;
 
     for steps in [
@@ -209,14 +236,17 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
         "rebuild restart restore",
         "rebuild restore restart",
         "restore rebuild restart",
+        "pause restart resume rebuild pause restore resume",
         "stop pause restore restart resume rebuild",
     ] {
         Snapshot::default().restore(&etcd).await;
+        let mut sessions = vec![session.clone()];
         for step in steps.split(' ') {
             match step {
-                "stop" => site.on(&["node-0"], TestCluster::kill),
+                "stop" => node.kill().await.unwrap(),
                 "restart" => {
-                    site.on(&["node-0"], |it, name| it.kill(name).and(it.begin_start(name)))
+                    _ = node.kill().await;
+                    node = spawn_node(&site.cluster, &settings);
                 }
                 "pause" => site.on(GATEWAYS, TestCluster::pause),
                 "resume" => site.on(GATEWAYS, TestCluster::resume),
@@ -224,10 +254,20 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
                 _ => {
                     site.client.rebuild_catalog(|_| ()).await.unwrap();
                     client_of(&OWNER.to_lowercase()).await.recording(run).await.unwrap();
+                    let heir = sign_on(&site.client, "an heir's", OWNER).await.map(drop);
+                    assert_eq!(code(heir), ErrorCode::Forbidden, "{steps}");
+                    session = sign_on(&site.client, "hers", &OWNER.to_uppercase()).await.unwrap();
+                    sessions.push(session.clone());
                 }
             }
+            let impatient = site.client.clone().with_retry_timeout(Duration::ZERO);
+            let heir = sign_on(&impatient, "an heir's", &OWNER.to_lowercase()).await;
+            assert!(heir.is_err(), "another account has her name after {step} of: {steps}");
         }
-        owner.recording(run).await.unwrap();
+        for client in sessions.iter().chain([&owner]) {
+            client.recording(run).await.unwrap();
+        }
+        assert_eq!(code(signed_out.recording(run).await), ErrorCode::Unauthenticated, "{steps}");
         assert_eq!(code(removed.recording(run).await), ErrorCode::Forbidden, "{steps}");
         assert_eq!(code(leaver.recording(run).await), ErrorCode::Unauthenticated, "{steps}");
         backup = operate("backup", "").await;

@@ -38,3 +38,14 @@ fn commands_and_nodes_refuse_to_start_on_a_kernel_without_seccomp() {
 fn commands_and_nodes_refuse_to_start_where_a_filter_is_accepted_and_ignored() {
     check_refusals(0);
 }
+
+#[test]
+fn the_sequential_pass_runs_no_guest_unconfined() {
+    let folder = Folder::with_recording();
+    let unconfined = || {
+        disable_seccomp(libc::ENOSYS);
+        let status = folder.run("\"$PROGRAM\" query rec --spec all.json --sequential").status;
+        contrail_testkit::open_bug("K22", "it ran", || assert!(!status.success(), "it ran"));
+    };
+    std::thread::scope(|scope| scope.spawn(unconfined).join().unwrap());
+}

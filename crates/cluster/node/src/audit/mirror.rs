@@ -1,12 +1,13 @@
 //! Keeps a copy in etcd of the entries that wait for the store, so that they outlive this machine.
 //!
-//! A response that may show data waits for its entry's commit. These things keep that cheap:
+//! A response waits for its entry's commit. These things keep that cheap:
 //!
 //! - The commit begins as soon as the request's recording is known, and runs beside the work. A quick
 //!   query needs a commit anyway, so its entry waits for that, and the two are one.
 //! - A node has one commit under way at a time, and the next takes all entries that came meanwhile.
 //! - Within a *generation*, equal requests share one entry. Once a user has used up an allowance,
-//!   all requests for one route and one recording count as equal.
+//!   all requests for one route and one recording count as equal. Their number is written
+//!   only if the node's disk has not taken it.
 //!
 //! A generation ends with each round of storing, but not while the store is behind. So an outage of
 //! the store cannot fill etcd. `journal/audit-entries-outlive-their-machine.md` has the options.
@@ -63,8 +64,9 @@ pub(super) struct Fingerprint(blake3::Hash);
 #[derive(Default)]
 struct State {
     generation: u64,
-    /// These two cover the current generation only.
+    /// These three cover the current generation only.
     commits: HashMap<Fingerprint, Commit>,
+    counts: HashMap<Fingerprint, u32>,
     bytes_by_user: HashMap<String, usize>,
     queue: VecDeque<Batch>,
     /// The generation in which the latest commit ended, unless etcd has been cleared of it since.
@@ -113,6 +115,20 @@ impl Mirror {
         applied.await.unwrap_or_else(|_| Err(unavailable("this node is stopping")))
     }
 
+    /// Notes one more request like `entry`. Unless the disk has it, the next commit says how many there were.
+    pub(super) fn count(&self, entry: &AuditEntry, is_spooled: bool) {
+        if self.enqueue(entry.clone(), DETAILED_BYTES_MAX).is_none() {
+            return;
+        }
+        let mut state = self.state.lock().unwrap();
+        let count =
+            *state.counts.entry(Fingerprint::of(entry)).and_modify(|it| *it += 1).or_insert(1);
+        drop(state);
+        if !is_spooled {
+            self.enqueue(AuditEntry { count, ..entry.clone() }, DETAILED_BYTES_MAX);
+        }
+    }
+
     /// Returns once etcd has the entry, or one that names `route` in place of the exact request.
     pub(super) async fn secure(&self, mut entry: AuditEntry, route: &str) -> Result<(), ApiError> {
         let commit = self.enqueue(entry.clone(), DETAILED_BYTES_MAX).or_else(|| {
@@ -151,7 +167,7 @@ impl Mirror {
         self.flush();
         let mut state = self.state.lock().unwrap();
         state.generation += 1;
-        (state.commits, state.bytes_by_user) = Default::default();
+        (state.commits, state.counts, state.bytes_by_user) = Default::default();
     }
 
     /// Deletes all generations but the current one. The store must have their entries.
@@ -193,7 +209,7 @@ impl Mirror {
         let unchanged = Compare::mod_revision(&*prefix, CompareOp::Less, revision + 1);
         let delete = TxnOp::delete(prefix, Some(DeleteOptions::new().with_prefix()));
         let deletion = Txn::new().when([unchanged.with_prefix()]).and_then([delete]);
-        Ok(Leftovers { entries, deletion })
+        Ok(Leftovers { entries: with_last_counts(entries), deletion })
     }
 
     pub(super) async fn delete(&self, leftovers: Leftovers) -> Result<(), ApiError> {
@@ -206,7 +222,8 @@ impl Mirror {
         let (fingerprint, bytes) = (Fingerprint::of(&entry), to_json(&entry).len());
         let state = &mut *self.state.lock().unwrap();
         let has_failed = |commit: &Commit| matches!(*commit.borrow(), Some(Err(_)));
-        if let Some(commit) = state.commits.get(&fingerprint).filter(|commit| !has_failed(commit)) {
+        let equal = state.commits.get(&fingerprint).filter(|_| entry.count == 1);
+        if let Some(commit) = equal.filter(|commit| !has_failed(commit)) {
             return Some(commit.clone());
         }
         let user_bytes = state.bytes_by_user.entry(entry.action.user.clone()).or_default();
@@ -214,6 +231,9 @@ impl Mirror {
             return None;
         }
         *user_bytes += bytes;
+        if entry.count == 1 {
+            state.counts.remove(&fingerprint);
+        }
         let batch = state.open_batch(|batch| batch.bytes < BATCH_BYTES_MAX);
         batch.entries.push(entry);
         batch.bytes += bytes;
@@ -261,6 +281,21 @@ impl Fingerprint {
         let AuditedAction { token, request, recording, detail, .. } = &entry.action;
         Fingerprint(blake3::hash(&to_json(&(&entry.node, token, request, recording, detail))))
     }
+}
+
+/// An entry that counts more than one request replaces the count of the latest like it.
+fn with_last_counts(written: Vec<AuditEntry>) -> Vec<AuditEntry> {
+    let (mut entries, mut places) = (Vec::<AuditEntry>::new(), HashMap::<_, usize>::new());
+    for entry in written {
+        let fingerprint = Fingerprint::of(&entry);
+        if let Some(&place) = places.get(&fingerprint).filter(|_| entry.count > 1) {
+            entries[place].count = entry.count.max(entries[place].count);
+        } else {
+            places.insert(fingerprint, entries.len());
+            entries.push(entry);
+        }
+    }
+    entries
 }
 
 fn process_prefix(process: PeerId) -> String {

@@ -1,7 +1,7 @@
 //! The audit log: who read and asked what.
 //!
-//! Before a response leaves, its entry goes to the node's own log and to its [`Spool`], and that of
-//! a read also to the [`mirror`] in etcd. Within seconds the entry is in the store. Entries that
+//! Before a response leaves, its entry goes to the node's own log and to its [`Spool`], and a copy
+//! goes to the [`mirror`] in etcd. Within seconds the entry is in the store. Entries that
 //! wait for the store are charged to their user's memory, and stored ones to the user's [`budget`].
 //! A user who has passed either is refused. So no flood, outage or lost machine lets a user read
 //! without a trace, or fill the store.
@@ -11,7 +11,7 @@ mod layout;
 mod mirror;
 mod run_search;
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -84,8 +84,8 @@ struct Unstored {
     own: VecDeque<(RoundId, Vec<AuditEntry>, Vec<Option<Permit>>)>,
     /// In the spool, from earlier processes.
     inherited: Vec<RoundId>,
-    /// The entries of inherited rounds that are now stored. Their copies in etcd add nothing.
-    inherited_entries: HashSet<Fingerprint>,
+    /// How many requests the inherited rounds that are now stored count. Their copies in etcd add nothing.
+    inherited_counts: HashMap<Fingerprint, u32>,
 }
 
 impl AuditLog {
@@ -176,11 +176,15 @@ impl AuditLog {
     /// Returns once an action that has been recorded would outlive this machine. After an error, no
     /// data may be sent. `route` is the request without its IDs and parameters.
     pub(crate) async fn secure(&self, action: AuditedAction, route: &str) -> Result<(), ApiError> {
-        self.mirror.secure(self.entry_for_mirror(action), route).await
+        let (is_spooled, entry) = (self.spool.confirm().await, self.entry_for_mirror(action));
+        self.mirror.count(&entry, is_spooled);
+        self.mirror.secure(entry, route).await
     }
 
-    /// Returns once all that was recorded so far would outlive this process.
-    pub(crate) async fn confirm(&self) {
+    /// For a refusal that must not wait for etcd. Its route and recording get there with the next commit.
+    pub(crate) async fn secure_soon(&self, action: AuditedAction, route: &str) {
+        self.announce(by_route(action, route));
+        self.commit_announced();
         self.spool.confirm().await;
     }
 
@@ -250,8 +254,10 @@ impl AuditLog {
             unstored.own.pop_front();
         }
         while let Some(&round) = unstored.inherited.last() {
-            let entries = self.store_inherited(round).await?;
-            unstored.inherited_entries.extend(entries.iter().map(Fingerprint::of));
+            for entry in self.store_inherited(round).await? {
+                *unstored.inherited_counts.entry(Fingerprint::of(&entry)).or_default() +=
+                    entry.count;
+            }
             unstored.inherited.pop();
         }
         self.mirror.delete_past_generations().await
@@ -266,16 +272,18 @@ impl AuditLog {
                 continue;
             }
             let mut leftovers = self.mirror.leftovers_of(id).await?;
-            let unstored = self.unstored.lock().await;
-            leftovers
-                .entries
-                .retain(|it| !unstored.inherited_entries.contains(&Fingerprint::of(it)));
-            drop(unstored);
+            let mut inherited = self.unstored.lock().await.inherited_counts.clone();
+            leftovers.entries.retain_mut(|entry| {
+                let stored = inherited.entry(Fingerprint::of(entry)).or_default();
+                let common = entry.count.min(*stored);
+                (entry.count, *stored) = (entry.count - common, *stored - common);
+                entry.count > 0
+            });
             // Two nodes that do this at once write the same objects.
             layout::store_round(&*self.store, RoundId(id.0), &leftovers.entries).await?;
             self.mirror.delete(leftovers).await?;
         }
-        self.unstored.lock().await.inherited_entries = HashSet::new();
+        self.unstored.lock().await.inherited_counts = HashMap::new();
         Ok(())
     }
 
@@ -343,7 +351,7 @@ fn spooled_entries(text: &[u8]) -> Vec<AuditEntry> {
 }
 
 /// The same for all of a token's requests for one route and one recording.
-fn by_route(action: AuditedAction, route: &str) -> AuditedAction {
+pub(crate) fn by_route(action: AuditedAction, route: &str) -> AuditedAction {
     AuditedAction { request: route.into(), query: None, detail: None, ..action }
 }
 

@@ -102,7 +102,7 @@ async fn a_spool_that_was_stored_adds_nothing_and_a_damaged_one_loses_only_its_d
         record(&log, &pool, "ann", request.into()).unwrap();
     }
     let (name, text) = loop {
-        log.confirm().await;
+        log.spool.confirm().await;
         let Some(file) = std::fs::read_dir(&spool).unwrap().flatten().next() else { continue };
         let text = std::fs::read_to_string(file.path()).unwrap();
         if text.ends_with("2 ") {

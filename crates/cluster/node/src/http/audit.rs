@@ -16,7 +16,7 @@ use super::admission::pattern_of;
 use super::extract::{Administrator, Caller, Parameters};
 use crate::Node;
 use crate::access::{RecordingRight, Subject};
-use crate::audit::{AuditLog, ENTRY_BYTES_MAX};
+use crate::audit::{AuditLog, ENTRY_BYTES_MAX, by_route};
 use crate::quota::Permit;
 use crate::service::Service;
 
@@ -24,8 +24,10 @@ use crate::service::Service;
 const UNAUDITED_PATHS: [&str; 3] = ["/metrics", "/v1/cluster", "/v1/cluster/load"];
 /// Its handler lets a user who is over the budget only take rights away.
 pub(super) const READERS_PATTERN: &str = "/v1/recordings/{id}/readers";
-/// These routes show nothing of any recording, so a recorder does not wait for etcd on each chunk.
+/// These routes show nothing of any recording, so they are served even if their entries cannot be made safe.
 const UPLOAD_PATTERNS_PREFIX: &str = "/v1/uploads";
+/// All of a token's chunks share one entry in etcd, so a recorder does not wait for a commit on each.
+const CHUNK_ROUTE_PART: &str = "/chunks/";
 /// Stands for any request that reads several recordings, once a node has too many entries to tell apart.
 const FLOW_ROUTE: &str = "GET /v1/queries/{id}/flow";
 const USUAL_METHODS: [Method; 5] =
@@ -87,7 +89,6 @@ impl AuditNote {
         };
         let memory = service.quotas().audit_entries.try_take(&action.user, ENTRY_BYTES_MAX)?;
         log.record(action.clone(), Some(memory));
-        log.confirm().await;
         log.secure(action, FLOW_ROUTE).await
     }
 
@@ -167,15 +168,19 @@ impl<'a> PendingEntry<'a> {
             None if is_read => log.record_without_memory(action.clone(), &self.route),
             memory => log.record(action.clone(), memory),
         }
-        log.confirm().await;
-        if !is_read {
+        let status = response.status();
+        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+            log.secure_soon(action, &self.route).await;
             return response;
         }
-        tokio::select! {
+        let is_chunk = self.is_upload && self.route.contains(CHUNK_ROUTE_PART);
+        let action = if is_chunk { by_route(action, &self.route) } else { action };
+        let outcome = tokio::select! {
             biased;
-            outcome = log.secure(action, &self.route) => outcome.map(|()| response).into_response(),
-            error = self.service.until_etcd_is_lost() => error.into_response(),
-        }
+            outcome = log.secure(action, &self.route) => outcome,
+            error = self.service.until_etcd_is_lost() => Err(error),
+        };
+        outcome.err().filter(|_| is_read).map_or(response, ApiError::into_response)
     }
 
     /// An error can tell a reader of a recording too, as that it has no such event or variable.

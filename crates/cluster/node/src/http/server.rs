@@ -75,6 +75,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// One client's connection. Each request carries it as an extension.
 #[derive(Debug)]
 pub(super) struct Connection {
+    pub(super) source: std::net::IpAddr,
     /// Breaks the connection, and ends all its requests.
     pub(super) close: CancellationToken,
     /// Takes no new request, and closes the connection once those under way have ended.
@@ -221,8 +222,9 @@ impl Connection {
         close: CancellationToken,
         open_requests: FairPool,
     ) -> Arc<Connection> {
-        let client = Client::Stranger { _place: stranger };
+        let (source, client) = (stranger.source(), Client::Stranger { _place: stranger });
         Arc::new(Connection {
+            source,
             close,
             drain: CancellationToken::new(),
             state: Mutex::new(ConnectionState {

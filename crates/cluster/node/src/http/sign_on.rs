@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use contrail_api::{
     ApiError, AuditedAction, DeviceAuthorization, ErrorCode, SignOnGrant, SignOnOutcome,
     SignOnProvider,
@@ -12,6 +12,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use super::extract::JsonBody;
+use super::server::Connection;
 use crate::Node;
 use crate::audit::ENTRY_BYTES_MAX;
 use crate::rollbacks::EtcdCheck;
@@ -36,8 +37,9 @@ async fn sign_on_provider(State(node): State<Arc<Node>>) -> Result<Json<SignOnPr
     responses((status = OK, body = DeviceAuthorization), (status = "default", body = ApiError)))]
 async fn authorize_device(
     State(node): State<Arc<Node>>,
+    Extension(connection): Extension<Arc<Connection>>,
 ) -> Result<Json<DeviceAuthorization>, ApiError> {
-    Ok(Json(sessions(&node)?.authorize_device().await?))
+    Ok(Json(sessions(&node)?.authorize_device(connection.source).await?))
 }
 
 /// Exchanges the provider's code for a token. A code works only once.
@@ -45,12 +47,13 @@ async fn authorize_device(
     responses((status = OK, body = SignOnOutcome), (status = "default", body = ApiError)))]
 async fn sign_on(
     State(node): State<Arc<Node>>,
+    Extension(connection): Extension<Arc<Connection>>,
     JsonBody(grant): JsonBody<SignOnGrant>,
 ) -> Result<Json<SignOnOutcome>, ApiError> {
     let sessions = sessions(&node)?;
     // Before the code is used up.
     node.check_etcd(EtcdCheck::Recent).await?;
-    let issued = match sessions.sign_on(grant).await? {
+    let issued = match sessions.sign_on(grant, connection.source).await? {
         SignOnOutcome::Issued(issued) => issued,
         pending => return Ok(Json(pending)),
     };
@@ -67,7 +70,6 @@ async fn sign_on(
         action.clone(),
         node.quotas.audit_entries.try_take(&token.user, ENTRY_BYTES_MAX).ok(),
     );
-    node.audit.confirm().await;
     node.audit.secure(action, ROUTE).await?;
     Ok(Json(SignOnOutcome::Issued(issued)))
 }

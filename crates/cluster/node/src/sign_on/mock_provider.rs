@@ -1,10 +1,11 @@
 //! A provider on loopback that tests can steer. It accepts every code, and each refresh token once.
+//! A device code that is a JSON object gives the claims of that one sign-on.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use axum::http::{StatusCode, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::{Form, Json};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
@@ -62,8 +63,10 @@ impl MockProvider {
             unused_refresh_tokens: Vec::new(),
         }));
         let provider = MockProvider(state.clone());
-        let reply = move |uri: Uri, Form(form)| async move {
-            let reply = state.lock().unwrap().reply(uri.path(), form);
+        let reply = move |uri: Uri, headers: HeaderMap, Form(form)| async move {
+            let bearer = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+            let code = bearer.and_then(|it| it.strip_prefix("Bearer access-")).unwrap_or_default();
+            let reply = state.lock().unwrap().reply(uri.path(), code, form);
             let delay = state.lock().unwrap().token_delay;
             if uri.path() == "/token" {
                 tokio::time::sleep(delay).await;
@@ -85,7 +88,8 @@ impl MockProvider {
 type Reply = Result<Value, (u16, &'static str)>;
 
 impl State {
-    fn reply(&mut self, path: &str, form: HashMap<String, String>) -> Reply {
+    /// `code` is the device code for which the request's access token was issued.
+    fn reply(&mut self, path: &str, code: &str, form: HashMap<String, String>) -> Reply {
         self.forms.extend(Some(form.clone()).filter(|form| !form.is_empty()));
         if let Some(fault) =
             self.fault.take_if(|fault| fault.path == path && !self.forms.is_empty())
@@ -97,7 +101,7 @@ impl State {
             _ if self.is_down => Err((503, "temporarily_unavailable")),
             "/keys" => Ok(json!({"keys": [self.published_key]})),
             "/user" if self.is_user_disabled => Err((401, "invalid_token")),
-            "/user" => Ok(merged(self.user_claims(), &self.user_info)),
+            "/user" => Ok(merged(self.user_claims(code), &self.user_info)),
             "/token" => self.issue_tokens(&form),
             "/device" => Ok(json!({"device_code": "code", "user_code": "ABCD",
                 "verification_url": issuer, "expires_in": 600})),
@@ -124,17 +128,19 @@ impl State {
         self.unused_refresh_tokens.push(refresh_token.clone());
         let envelope =
             json!({"iss": self.issuer, "aud": form["client_id"], "iat": 1, "exp": 1_u64 << 36});
-        let claims = merged(envelope, &self.user_claims());
+        let code = form.get("device_code").map_or("", String::as_str);
+        let claims = merged(envelope, &self.user_claims(code));
         let claims = if shown.is_some() { merged(claims, &self.refreshed) } else { claims };
         let id_token =
             jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &self.signing_key);
-        Ok(json!({"id_token": id_token.unwrap(), "access_token": "access", "token_type": "Bearer",
-            "expires_in": 3600, "refresh_token": self.gives_refresh_tokens.then_some(refresh_token)}))
+        Ok(json!({"id_token": id_token.unwrap(), "access_token": format!("access-{code}"),
+            "token_type": "Bearer", "expires_in": 3600,
+            "refresh_token": self.gives_refresh_tokens.then_some(refresh_token)}))
     }
 
-    fn user_claims(&self) -> Value {
+    fn user_claims(&self, code: &str) -> Value {
         let usual = json!({"sub": "1", "email": "ann@example.com", "email_verified": true});
-        merged(usual, &self.claims)
+        merged(usual, &serde_json::from_str(code).unwrap_or_else(|_| self.claims.clone()))
     }
 }
 

@@ -9,6 +9,7 @@
 //! only once all of it has. A node takes its turn in etcd before it asks, since a provider that sees
 //! one refresh token twice may take it for stolen.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
 use contrail_settings::{Secret, SignOnSettings};
 use moka::future::Cache;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Problem;
 use super::provider::{Confirmation, Grant, Provider, Redemption};
@@ -36,6 +38,8 @@ const READ_INTERVAL: Duration = Duration::from_millis(100);
 const RECHECK_TIMEOUT: Duration = Duration::from_secs(20);
 /// No other node asks during a turn, which covers a recheck and its writes to etcd.
 const TURN: Duration = Duration::from_secs(40);
+/// Half of a node's calls to the provider, so that a flood waits behind itself, and not before others.
+const SIGN_ONS_PER_SOURCE: usize = 4;
 
 pub(crate) struct Sessions {
     provider: Provider,
@@ -44,6 +48,7 @@ pub(crate) struct Sessions {
     /// By the token's ID, when the provider last confirmed a session, as far as this node knows.
     confirmations: Cache<String, UnixMilliseconds>,
     recent_reads: Cache<String, Option<Record>>,
+    sign_ons_by_source: Cache<IpAddr, Arc<Semaphore>>,
 }
 
 type UnixMilliseconds = u64;
@@ -74,6 +79,7 @@ impl Sessions {
             etcd,
             confirmations: Cache::new(REMEMBERED_MAX),
             recent_reads: recent_reads.build(),
+            sign_ons_by_source: Cache::new(REMEMBERED_MAX),
         }))
     }
 
@@ -81,11 +87,20 @@ impl Sessions {
         Ok(self.provider.describe().await?)
     }
 
-    pub(crate) async fn authorize_device(&self) -> Result<DeviceAuthorization, ApiError> {
+    pub(crate) async fn authorize_device(
+        &self,
+        source: IpAddr,
+    ) -> Result<DeviceAuthorization, ApiError> {
+        let _turn = self.turn_for(source).await;
         Ok(self.provider.authorize_device().await?)
     }
 
-    pub(crate) async fn sign_on(&self, grant: SignOnGrant) -> Result<SignOnOutcome, ApiError> {
+    pub(crate) async fn sign_on(
+        &self,
+        grant: SignOnGrant,
+        source: IpAddr,
+    ) -> Result<SignOnOutcome, ApiError> {
+        let _turn = self.turn_for(source).await;
         let confirmation = match self.provider.redeem(grant).await? {
             Redemption::Confirmed(confirmation) => *confirmation,
             Redemption::Pending { slow_down } => return Ok(SignOnOutcome::Pending { slow_down }),
@@ -126,6 +141,12 @@ impl Sessions {
             }
             tokio::time::sleep(READ_INTERVAL).await;
         }
+    }
+
+    async fn turn_for(&self, source: IpAddr) -> OwnedSemaphorePermit {
+        let new = async { Arc::new(Semaphore::new(SIGN_ONS_PER_SOURCE)) };
+        let turns = self.sign_ons_by_source.get_with(source, new).await;
+        turns.acquire_owned().await.expect("it is never closed")
     }
 
     /// A session has no record if the provider cannot be asked about it. It then merely expires.

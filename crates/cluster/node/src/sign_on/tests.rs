@@ -1,5 +1,6 @@
 //! Sign-ons and sessions, with a real etcd and a mock provider.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,8 @@ use serde_json::{Value, json};
 use super::mock_provider::{Fault, MockProvider, generate_key, merged};
 use super::*;
 use crate::tokens::Tokens;
+
+const OFFICE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 struct Company {
     cluster: TestCluster,
@@ -41,7 +44,7 @@ impl Company {
 
     async fn sign_on(&self, node: &Sessions, claims: Value) -> Result<IssuedToken, ApiError> {
         self.provider.state().claims = claims;
-        match node.sign_on(device_code()).await? {
+        match node.sign_on(device_code(), OFFICE).await? {
             SignOnOutcome::Issued(issued) => Ok(issued),
             pending => panic!("{pending:?}"),
         }
@@ -234,7 +237,7 @@ async fn a_fault_of_the_provider_is_no_refusal_and_a_brief_one_wastes_no_code() 
         ("/user", 503, "temporarily_unavailable", "Issued"),
     ] {
         company.provider.state().fault = Some(Fault { path, status, error });
-        let outcome = format!("{:?}", node.sign_on(device_code()).await);
+        let outcome = format!("{:?}", node.sign_on(device_code(), OFFICE).await);
         assert!(outcome.contains(expected), "{path} {error}: {outcome}");
         assert!(company.provider.state().fault.is_none());
     }
@@ -310,12 +313,12 @@ async fn browsers_and_devices_can_have_a_client_each() {
     let described = node.describe_provider().await.unwrap();
     assert!(described.authorization_endpoint.ends_with("/authorize?access_type=offline"));
     assert_eq!(described.scope, "openid email offline_access");
-    assert_eq!(node.authorize_device().await.unwrap().user_code, "ABCD");
+    assert_eq!(node.authorize_device(OFFICE).await.unwrap().user_code, "ABCD");
     assert_eq!(last_client(), "tv, tv secret");
     let of_device = company.session(&node, json!({})).await;
 
     let [code, code_verifier, redirect_uri] = ["code", "verifier", "page"].map(String::from);
-    node.sign_on(SignOnGrant::AuthorizationCode { code, code_verifier, redirect_uri })
+    node.sign_on(SignOnGrant::AuthorizationCode { code, code_verifier, redirect_uri }, OFFICE)
         .await
         .unwrap();
     assert_eq!(last_client(), "contrail, web secret");
@@ -364,4 +367,48 @@ async fn a_user_who_is_disabled_just_before_the_providers_outage_is_refused() {
     .await;
     let outcome = node.check(&secret).await;
     contrail_testkit::open_bug("K21", "let in", || assert!(outcome.is_err(), "she is let in"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disabled_users_issued_token_is_refused() {
+    let company = Company::start().await;
+    let node = company.node(json!({}));
+    let session = company.session(&node, json!({})).await;
+    let request = NewToken { user: "ann@example.com".into(), ..NewToken::default() };
+    let issued = company.tokens().issue(request, "administrator").await.unwrap();
+    company.provider.state().is_user_disabled = true;
+    let is_refused = async |secret: &Secret| {
+        node.check(secret).await.is_err_and(|it| it.code == ErrorCode::Unauthenticated)
+    };
+    crate::tokens::tests::eventually(async || is_refused(&session).await).await;
+    let is_refused = is_refused(&Secret::new(issued.secret)).await;
+    contrail_testkit::open_bug("K21", "let in", || assert!(is_refused, "she is let in"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sign_on_does_not_wait_behind_a_flood_from_another_address() {
+    const FLOOD: usize = 1000;
+    let company = Company::start().await;
+    let node = company.node(json!({}));
+    company.provider.state().token_delay = Duration::from_secs(1);
+    for node in std::iter::repeat_n(node.clone(), FLOOD) {
+        tokio::spawn(async move { node.sign_on(device_code(), [127, 0, 0, 2].into()).await });
+    }
+    let calls = || company.provider.state().forms.len();
+    crate::tokens::tests::eventually(async || calls() > 8).await;
+    crate::tokens::tests::eventually(async || node.authorize_device(OFFICE).await.is_ok()).await;
+    assert!(calls() < FLOOD / 2, "it waited for {} calls", calls());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sign_on_whose_reply_is_lost_can_be_repeated() {
+    let company = Company::start().await;
+    let node = company.node(json!({}));
+    company.session(&node, json!({})).await;
+    company.provider.state().fault =
+        Some(Fault { path: "/token", status: 400, error: "invalid_grant" });
+    let repeat = node.sign_on(device_code(), OFFICE).await;
+    contrail_testkit::open_bug("K54", "the code is spent", || {
+        drop(repeat.expect("the code is spent"))
+    });
 }
