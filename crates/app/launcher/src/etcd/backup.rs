@@ -37,6 +37,9 @@ const DELETED_UNDER_QUERIES: &str = "/contrail/catalog/kept/";
 const MUST_BE_GONE: [&str; 2] = ["/contrail/tokens/", "/contrail/queries/"];
 /// The first node to run writes this, so an etcd that is in use has it or one of [`MUST_BE_GONE`].
 const CATALOG_MARK: &str = "/contrail/catalog/newest-mark";
+/// An etcd that was emptied lacks both until the nodes have noticed that. It may well have a new mark.
+const SIGNS_OF_NO_UNNOTICED_LOSS: [&str; 2] =
+    ["/contrail/catalog/rebuild", "/contrail/catalog/ledger-open"];
 const KEYS_PER_PAGE: i64 = 100;
 /// Nodes read the tokens again when this is written, so it is the one key that is overwritten.
 const TOKENS_VERSION: &str = "/contrail/tokens-version";
@@ -185,7 +188,7 @@ async fn restore_batch(etcd: &Etcd, progress_key: &str, writes: &[Vec<Pair>]) ->
 async fn note_restored(etcd: &Etcd) -> Result<()> {
     let found = TxnOp::delete(LOST_KEY, None);
     let note = Txn::new()
-        .when([Compare::version(CATALOG_MARK, CompareOp::Equal, 0)])
+        .when(SIGNS_OF_NO_UNNOTICED_LOSS.map(|key| Compare::version(key, CompareOp::Equal, 0)))
         .and_then([found.clone(), TxnOp::put(LOSS_NOTED_KEY, "", None)])
         .or_else([found]);
     Ok(etcd.txn(note).await.map(drop)?)
@@ -371,10 +374,13 @@ mod tests {
         keys.iter().for_each(|key| old.etcd_put(key, "old").unwrap());
         old.etcd_put(CATALOG_MARK, "").unwrap();
         keys.iter().for_each(|key| new.etcd_put(key, "new").unwrap());
+        // A node has left a mark, and is yet to notice the loss.
+        new.etcd_put(CATALOG_MARK, "").unwrap();
         let mut file = Vec::new();
         back_up(old.etcd_client().unwrap(), OnLoss::Refuse, &mut file).unwrap();
         restore(new.etcd_client().unwrap(), &file[..]).unwrap();
         assert_eq!(keys.map(|key| new.etcd_get(key).unwrap().unwrap()), ["new", "new", "old"]);
+        assert!(new.etcd_get(LOSS_NOTED_KEY).unwrap().is_some());
     }
 
     #[test]
