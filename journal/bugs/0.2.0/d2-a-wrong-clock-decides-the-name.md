@@ -10,6 +10,9 @@
 
 **Cost.** One more parameter.
 
-**Not mended.** A clock that steps between a run's start and its first contact with the cluster, or is off by less than 20 s.
+**A step before the first contact** was not covered by that. So the spool also notes the host's boot and uptime, and each sender first works out the start by the clock as it is then.
+
+**Limit.** Nothing can tell how wrong the clock of an earlier boot was. Hosts that disagree by under 20 s can reorder runs that start within as long.
 
 **Test.** `a_start_is_corrected_by_as_much_as_the_recorders_clock_is_wrong`.
+For the step, `a_runs_start_follows_a_clock_that_is_set_before_the_cluster_is_reached`.

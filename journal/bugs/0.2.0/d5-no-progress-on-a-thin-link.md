@@ -8,6 +8,7 @@
 
 **Fix.** Those are finished, and only then does the sending fail. The script's 140 MB then took 66 s and 144 MB.
 
-**Not mended.** `upload` and `download` of a folder, which the tester saw fail at 5 Mbit/s.
+**A folder's upload** had a loop of its own, which failed once a chunk had been crowded out for five minutes. Both now share one. A chunk that found no node while others got through is sent again, with one lane fewer.
 
 **Test.** `a_chunk_that_is_under_way_is_not_given_up_because_another_fails`.
+For a folder, `chunks_that_are_crowded_out_on_a_thin_link_get_their_turn`.

@@ -10,6 +10,8 @@
 
 **Cost.** After a loss, a store from which much is deleted can look up to a quarter fuller than it is, for six hours.
 
-**Not mended.** A node that starts while the reports are missing has nothing to remember. A host that returns empty is not noticed.
+**Two holes were left.** A node that started meanwhile had nothing to remember, so the reading now lies in etcd, under a lease of six hours. And a host that returned empty reported again, with its copies counted nowhere. Now a daemon with under nine tenths of the median's share counts as having that share.
+The cost is a write to etcd for each half percent of change, and that a new host counts as filled until the others have given it their copies.
 
 **Test.** `a_full_store_is_no_emptier_for_reports_that_are_missing`.
+For the holes, `a_node_that_starts_while_reports_are_missing_admits_nothing_to_a_full_store` and `a_store_is_no_emptier_while_hosts_that_returned_empty_are_filled`.

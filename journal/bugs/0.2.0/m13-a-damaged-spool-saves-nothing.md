@@ -13,6 +13,12 @@ A log of the lengths' prefixes in the spool would have been less code. But it do
 
 **Cost.** A spool writes and syncs each manifest twice. A spool of 0.2.0 that was killed before its first save now stays until somebody removes it.
 
-**Not mended.** A spool of 0.2.0 whose run's start has expired is not cut, only kept. While a run goes on, nothing beyond a bad chunk is sent, since a replay would double the service's memory.
+**While the run goes on.** At first nothing was mended then, since a replay takes as much memory as the guest. But the remedy was a restart, which is also the worst that the replay can bring about. So the sender now mends at once, again every ten minutes, and as soon as the chunk is put back.
+The sound part is marked as a part, or its acknowledgement would pass for that of the whole save, and the spool would be removed.
+
+**P226.** A chunk also leaves once it has been read back sound from a length that was kept with damage. That length is not acknowledged, but it is in the catalog and on three machines, as the node checks before it answers `damaged_run`.
+To keep such chunks would fill the disk behind an old damaged one, against P80's "nothing later is lost". So the rule stays.
+
+**Not mended.** A spool of 0.2.0 whose run's start has expired is not cut, only kept.
 
 **Test.** The spool's `damage.rs`, and `the_part_before_any_lost_chunk_replays_and_the_whole_run_continues_it`.

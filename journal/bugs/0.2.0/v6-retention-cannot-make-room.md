@@ -11,8 +11,13 @@ The backlog may be far larger than that reserve. So the sender takes the first l
 
 Letting every run under retention use the reserve was rejected: it only moves the wall, and a recorder that ignores the advice would fill the store for others.
 
-**Cost.** One more parameter. Under retention, a program that lies about `makes_room` can use the store up to 89%.
+**That broke P51,** since a program that lied about `makes_room` could fill the store to 89%. Now etcd notes what a user held at their first such write, and they may grow by 3% of the store beyond that, until they next save with room to spare. A budget for each move of the start would have let a liar ratchet.
 
-**Not mended.** In a full store, a run that has saved no key since its start cannot move it. Nothing was changed for K49: a stream of flows can still put off an expiry, and the cluster test keeps its lighter load. The script's run did expire under two saves a second.
+**A large backlog** also defeated it: after an outage the first refused length was all of it, and later its chunks took the room that had been freed, and saved nothing. Now the sender can make every unsent length again. It sends chunks in the run's order, and after a refusal saves the longest length whose chunks were taken, or else the shortest.
+
+**Cost.** One more parameter, and one read of etcd for each save.
+
+**Not mended.** A start moves only to a saved key. If retention is first set when the store is full, a run that is under a day old may have none. Over 89% nothing is taken.
 
 **Test.** `neither_a_quota_nor_a_full_store_refuses_the_length_that_lets_the_past_expire`, `a_full_store_gets_the_shortest_length_that_lets_the_past_expire`. The script covers the quota. The full store was not tried on Ceph.
+Also `a_client_that_only_claims_to_make_room_cannot_fill_the_store_for_others` and `a_store_with_room_for_a_part_of_the_backlog_gets_that_part`.

@@ -71,7 +71,8 @@ impl Live {
                 listener.socket.local_addr()?
             );
         }
-        Bridge::new(listeners, surroundings, |warning| say!("warning: {warning}"), stop)
+        let warn = |warning: &str| progress::say_later(format!("warning: {warning}"));
+        Bridge::new(listeners, surroundings, warn, stop)
             .with_context(|| format!("cannot serve {}", guest.display()))
     }
 

@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use contrail_settings::{Fullness, Limits};
-use futures::TryFutureExt;
 
-use crate::state::{CLEANER_KEY, Folder, Seen, Stage, refused_key};
+use crate::state::{CLEANER_KEY, Folder, Seen, Stage};
 use crate::{Catalog, Error, Findings, STEPS_PER_KEPT_PAST, UploadId, layout};
 
 /// A round lists the store, which is too dear to do much more often.
@@ -16,7 +15,6 @@ const ROUND_MAX: Duration = Duration::from_secs(600);
 /// etcd grants no shorter lease.
 const ROUND_MIN: Duration = Duration::from_secs(2);
 const ROUNDS_UNTIL_ABANDONED_MIN: u32 = 4;
-const REFUSAL_GRACE: Duration = Duration::from_secs(10);
 
 impl Catalog {
     /// Takes turns with the other nodes at [`Catalog::clean`], [`Catalog::expire`] and
@@ -99,28 +97,6 @@ impl Catalog {
             self.change_past(name, |past| past.was_seen_ended = true).await?;
         }
         Ok(())
-    }
-
-    /// For an upload that the store had no room for, and whose sender has given up. Nobody can see or
-    /// delete its chunks, so they must not keep the store full for a day.
-    pub(crate) fn abandon_if_in_the_way(&self, name: UploadId) {
-        let catalog = self.clone();
-        let abandon = async move {
-            // Its sender is first to hear the true reason, for each chunk that is under way.
-            if catalog.take_turn(&refused_key(name), REFUSAL_GRACE).await? {
-                tokio::time::sleep(REFUSAL_GRACE).await;
-                if let Some(folder) =
-                    catalog.folder(name).await?.filter(|it| it.value.stage.is_open())
-                    && catalog.is_in_the_way(name).await?
-                {
-                    catalog.abandon(name, &folder).await?;
-                }
-            }
-            Ok::<(), Error>(())
-        };
-        tokio::spawn(abandon.inspect_err(move |error| {
-            tracing::warn!(%error, upload = %name, "leaving a refused upload to the cleaner");
-        }));
     }
 
     async fn abandon(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {

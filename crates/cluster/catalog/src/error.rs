@@ -76,7 +76,9 @@ pub enum Error {
     NotDurable(String),
     #[error("{0}")]
     Full(String),
-    #[error("the store is nearly full, and is dropping caches to make room; try again")]
+    #[error(
+        "the store is nearly full, and is dropping caches or unfinished uploads to make room; try again"
+    )]
     Reclaiming,
     #[error(
         "this node must reach both etcd and the store, to see that etcd has lost nothing; try again"

@@ -79,7 +79,9 @@ mod state;
 mod tails;
 mod trust;
 mod turns;
+mod unfinished;
 mod unlisting;
+mod upload_keys;
 mod uploading;
 mod verdicts;
 
@@ -139,6 +141,7 @@ pub struct Catalog {
     expired_ids: Arc<SharedRead<Result<Arc<[u8]>, contrail_etcd::Error>>>,
     chunk_names: ChunkNames,
     check_step: Duration,
+    reread_bytes: u64,
     trust: Arc<Trust>,
     damage_searches: Arc<SharedRead<()>>,
     turns: ManifestTurns,
@@ -194,6 +197,7 @@ impl Catalog {
             expired_ids: Arc::new(SharedRead::new()),
             chunk_names,
             check_step,
+            reread_bytes: 0,
             trust: Arc::new(Trust::new()),
             damage_searches: Arc::new(SharedRead::new()),
             turns: ManifestTurns::new(),
@@ -216,6 +220,12 @@ impl Catalog {
     /// Sets how long one request hashes stored chunks, before it ends as [`Error::Checking`].
     pub fn with_check_step(self, check_step: Duration) -> Catalog {
         Catalog { check_step, ..self }
+    }
+
+    /// Sets how much of a run's earlier chunks is hashed again for each length. That is for a store
+    /// that may give back other bytes than it took.
+    pub fn with_reread_bytes(self, reread_bytes: u64) -> Catalog {
+        Catalog { reread_bytes, ..self }
     }
 
     /// Every claim with its newest length, the oldest first.

@@ -10,6 +10,9 @@ use crate::uploading::Contents;
 use crate::{Catalog, Entry, Error, Label, UploadId};
 
 const CLOCK_ERROR_MILLISECONDS_MAX: u64 = 20_000;
+/// In 2001. An earlier event's time was made up, and does not say when its run was.
+const REAL_TIME_MILLISECONDS_MIN: u64 = 1_000_000_000_000;
+const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
 
 /// The part of the transaction that saves a new claim which gives the claim its name.
 pub(crate) struct Naming {
@@ -88,6 +91,9 @@ impl Catalog {
         if new.can_grow() {
             return Ok(true);
         }
+        if !new.is_spooled && began_before(contents, holder) {
+            return Ok(false);
+        }
         if self.claims(contents.id).await?.iter().any(|(claim, _)| is_in_line(claim)) {
             return Ok(false);
         }
@@ -121,6 +127,22 @@ impl Catalog {
         }
         Ok(label)
     }
+}
+
+/// Whether a copy is of a run that is older than the live run `holder`. Its label has only the time of
+/// its upload, so this goes by its events.
+fn began_before(copy: &Contents, holder: &Entry) -> bool {
+    // A guest that reads the clock before its first message has an event at 0.
+    let start_of = |(first, last): (u64, u64)| {
+        (if first > 0 { first } else { last }) / NANOSECONDS_PER_MILLISECOND
+    };
+    let started = holder.label.started();
+    let is_live = holder.length.times.map_or(holder.saved_until.is_some(), |times| {
+        start_of(times) + CLOCK_ERROR_MILLISECONDS_MAX >= started
+    });
+    let began = copy.manifest.times().map_or(0, |(first, last)| start_of((first.0, last.0)));
+    let holder_began = holder.length.times.map_or(started, |times| started.min(start_of(times)));
+    is_live && (REAL_TIME_MILLISECONDS_MIN..holder_began).contains(&began)
 }
 
 impl Label {

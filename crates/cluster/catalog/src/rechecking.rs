@@ -3,6 +3,9 @@
 //! To hash them all for each length would cost the square of the run. But a listing shows which chunks
 //! the store has, and when each was last written. So a chunk is hashed once after each write, and the
 //! folder notes up to which write that has been done.
+//!
+//! Bytes can also rot with no write. Unless the store guards against that, each length has a bounded share
+//! of the earlier chunks hashed again, in turn.
 
 use std::collections::BTreeSet;
 use std::time::SystemTime;
@@ -20,6 +23,8 @@ use crate::{Catalog, Error, UploadId};
 const DAMAGED_CHUNKS_MAX: usize = 1024;
 /// No pool pays for them, so they must fit in the half MiB that every request is reckoned to take.
 const WRITES_PER_STEP_MAX: usize = 4096;
+/// Reading a smaller chunk costs as much as one of this size.
+const REREAD_CHUNK_BYTES_MIN: u64 = 256 << 10;
 
 /// The last write of a chunk. They are ordered by time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,6 +40,9 @@ struct Checked {
     through: Write,
     /// The chunks that failed, and have not been written since.
     damaged: BTreeSet<[u8; 32]>,
+    /// The last chunk that had its turn at being hashed again.
+    #[serde(default)]
+    reread_through: [u8; 32],
 }
 
 /// What a listing shows of a folder's chunks.
@@ -74,6 +82,9 @@ impl Catalog {
         let named_count = (0..noted).map(hash_at).filter(is_named).count();
         let left = if checked.through < began { survey.named_count - named_count } else { 0 };
         checked.through = checked.through.min(began);
+        if left == 0 {
+            self.reread(folder, contents, &mut checked).await?;
+        }
         self.store.put(&folder.checked(), encode(&checked).into()).await?;
 
         if noted < verdicts.len() {
@@ -89,6 +100,33 @@ impl Catalog {
             0 => Ok(()),
             left => Err(Error::Checking { left, total: contents.chunks.len() }),
         }
+    }
+
+    async fn reread(
+        &self,
+        folder: UploadId,
+        contents: &Contents,
+        checked: &mut Checked,
+    ) -> Result<(), Error> {
+        let (all, mut bytes) = (&contents.chunks, 0);
+        let first = all.iter().take_while(|chunk| chunk.hash.0 <= checked.reread_through).count();
+        let in_turn = (first..all.len()).chain(0..first).map(|place| all.get(place));
+        let chunks = Vec::from_iter(in_turn.take_while(|chunk| {
+            bytes += chunk.size.max(REREAD_CHUNK_BYTES_MIN);
+            bytes <= self.reread_bytes
+        }));
+        let largest_bytes = chunks.iter().map(|chunk| chunk.size).max().unwrap_or(0);
+        let hash_at = |place: usize| chunks[place].hash;
+        let verdicts = self.take_step(folder, None, chunks.len(), largest_bytes, hash_at).await?;
+        for (chunk, is_sound) in chunks.iter().zip(verdicts) {
+            checked.reread_through = chunk.hash.0;
+            if is_sound {
+                checked.damaged.remove(&chunk.hash.0);
+            } else if checked.damaged.len() < DAMAGED_CHUNKS_MAX {
+                checked.damaged.insert(chunk.hash.0);
+            }
+        }
+        Ok(())
     }
 
     async fn survey(

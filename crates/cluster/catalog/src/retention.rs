@@ -57,6 +57,16 @@ impl Catalog {
         kept: Option<Duration>,
     ) -> Result<InstructionCount, Error> {
         let folder = self.admit(upload, user).await?;
+        self.renew_if_growing(upload, &folder).await?;
+        let kept = kept.filter(|_| !folder.label.is_held);
+        Ok(kept.map(|kept| folder.past.ages.old_before(kept)).unwrap_or_default())
+    }
+
+    pub(crate) async fn renew_if_growing(
+        &self,
+        upload: UploadId,
+        folder: &Folder,
+    ) -> Result<(), Error> {
         // The cleaner starts an age once in a round, so most heartbeats need nothing of the store.
         if folder.can_grow()
             && let Some(renewal) = self.renew(upload).await?
@@ -67,8 +77,7 @@ impl Catalog {
                 tracing::debug!(%upload, "only etcd knows of a heartbeat");
             }
         }
-        let kept = kept.filter(|_| !folder.label.is_held);
-        Ok(kept.map(|kept| folder.past.ages.old_before(kept)).unwrap_or_default())
+        Ok(())
     }
 
     /// Notes that up to `time` the run had no event beyond its first `instructions`. The caller has checked

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use contrail_etcd::MEMBERS_PREFIX;
+use contrail_etcd::{MEMBERS_PREFIX, Txn, TxnOp};
 use contrail_settings::{Fullness, SPACE_REPORTS_PREFIX, Space, SpaceReport};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
@@ -20,9 +20,10 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult,
 };
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::state::Stage;
+use crate::state::{RESERVE_USERS, Stage, WHOLE_SPACE_KEY, absent, encode, put};
 use crate::{Catalog, Error, UploadId};
 
 /// How long a node goes by the reports that it has read.
@@ -39,14 +40,19 @@ const PARTS_OF_ROOM_MIN: i64 = 8;
 const NODE_COUNT_LIFETIME: Duration = Duration::from_secs(10);
 /// By then the copies of a dead daemon are taken to have been made anew.
 const RECOVERY_TIME_MAX: Duration = Duration::from_secs(6 * 3600);
+/// A node writes the latest whole reading down this often, even if nothing has changed.
+const RENEWAL_PERIOD: Duration = Duration::from_secs(1800);
 /// An idle node reads the reports this often, so that it knows how full the store was before a loss.
 const WATCH_PERIOD: Duration = Duration::from_secs(10);
 const CEPH_FULL_RATIO: f64 = 0.95;
 const PACING_PAUSE: Duration = Duration::from_millis(100);
 /// A user who holds more than this part of the store is large.
 const LARGE_USER_PART: f64 = 0.1;
-/// The same for one upload. It is one step of [`Fullness`].
-const LARGE_UPLOAD_PART: f64 = 0.05;
+/// A user whose uploads are refused may grow by this part of the store, for lengths that let old ones
+/// expire. It is less than any step of [`Fullness`], since only a client's word says what a chunk is for.
+const RESERVE_PART_PER_USER: f64 = 0.03;
+/// A smaller change of the used ratio is not written down.
+const CHANGE_WORTH_NOTING: f64 = 0.005;
 /// What the store takes for even the smallest object: a block, and its entries in the indexes.
 const OBJECT_BYTES_MIN: u64 = 8 << 10;
 const SMALL_ANSWER_BYTES_MAX: u64 = 64 << 10;
@@ -56,7 +62,8 @@ const USERS_CACHED_MAX: u64 = 1024;
 #[derive(Debug)]
 pub(crate) struct SpaceTracker {
     reading: Mutex<Option<(Instant, Option<Space>)>>,
-    last_whole: Mutex<Option<WholeReading>>,
+    /// When this node last wrote the [`WholeReading`].
+    noted_at: Mutex<Option<Instant>>,
     /// Set while a store that has sent reports sends none.
     is_silent: AtomicBool,
     node_count: Mutex<Option<(Instant, i64)>>,
@@ -66,9 +73,8 @@ pub(crate) struct SpaceTracker {
 }
 
 /// The reports at a time when they counted every copy.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct WholeReading {
-    time: Instant,
     daemons: usize,
     space: Space,
 }
@@ -81,9 +87,11 @@ pub(crate) enum Purpose {
     OwedAnswer,
     Upload {
         owner: String,
+        /// Whether it is for a length that lets a run's old part expire.
+        makes_room: bool,
+        /// Such an upload pushes out no other.
+        is_refused: bool,
     },
-    /// A part of the length that lets a run's old part expire.
-    Expiry,
 }
 
 /// The catalog's store, with [`Catalog::admit_write`] before each put.
@@ -98,31 +106,12 @@ impl SpaceTracker {
         let users = moka::future::Cache::builder().max_capacity(USERS_CACHED_MAX);
         SpaceTracker {
             reading: Mutex::default(),
-            last_whole: Mutex::default(),
+            noted_at: Mutex::default(),
             is_silent: AtomicBool::default(),
             node_count: Mutex::default(),
             unreported: Mutex::default(),
             bytes_by_user: users.time_to_live(READING_LIFETIME).build(),
         }
-    }
-
-    /// A daemon whose report is missing is late or dead. Either way its copies are counted nowhere until
-    /// it reports again or they have been made anew, and the store is no emptier for that.
-    fn judge(&self, reports: &[SpaceReport]) -> Option<Space> {
-        let mut last_whole = self.last_whole.lock().expect("no holder panics");
-        self.is_silent.store(reports.is_empty() && last_whole.is_some(), Ordering::Relaxed);
-        let Some(space) = Space::of(reports) else { return last_whole.map(|whole| whole.space) };
-        if let Some(whole) = *last_whole
-            && reports.len() < whole.daemons
-            && space.used_ratio < whole.space.used_ratio
-            && whole.time.elapsed() < RECOVERY_TIME_MAX
-        {
-            // Any further fall is that of deletions.
-            let at_most = space.used_ratio * whole.daemons as f64 / reports.len() as f64;
-            return Some(Space { used_ratio: whole.space.used_ratio.min(at_most), ..space });
-        }
-        *last_whole = Some(WholeReading { time: Instant::now(), daemons: reports.len(), space });
-        Some(space)
     }
 
     /// False if the write must wait until the reports show this node's earlier ones.
@@ -137,6 +126,24 @@ impl SpaceTracker {
         }
         unreported.push_back((Instant::now(), bytes));
         true
+    }
+}
+
+impl WholeReading {
+    /// A daemon whose report is missing is late or dead. Either way its copies are counted nowhere until
+    /// it reports again or they have been made anew, and the store is no emptier for that. `None` if
+    /// `later` misses nothing.
+    fn correct(self, later: WholeReading) -> Option<Space> {
+        let (space, before) = (later.space, self.space.used_ratio);
+        // Any further fall is that of deletions.
+        let at_most = space.used_ratio * self.daemons as f64 / later.daemons as f64;
+        (later.daemons < self.daemons && space.used_ratio < before)
+            .then_some(Space { used_ratio: before.min(at_most), ..space })
+    }
+
+    fn is_like(self, other: WholeReading) -> bool {
+        (self.daemons, self.space.fullness()) == (other.daemons, other.space.fullness())
+            && (self.space.used_ratio - other.space.used_ratio).abs() < CHANGE_WORTH_NOTING
     }
 }
 
@@ -189,13 +196,34 @@ impl Catalog {
     }
 
     async fn read_space(&self) -> Result<Option<Space>, Error> {
-        let found = self.etcd.list(SPACE_REPORTS_PREFIX).await?;
-        let reports: Vec<SpaceReport> =
-            found.iter().filter_map(|each| serde_json::from_slice(each.value()).ok()).collect();
-        if !reports.is_empty() {
-            self.count_nodes().await?;
+        let all = contrail_etcd::GetOptions::new().with_prefix();
+        let gets = [TxnOp::get(SPACE_REPORTS_PREFIX, Some(all)), TxnOp::get(WHOLE_SPACE_KEY, None)];
+        let found = contrail_etcd::reads(&self.etcd.txn(Txn::new().and_then(gets)).await?);
+        let reports = Vec::<SpaceReport>::from_iter(found[0].iter().flat_map(|each| each.json()));
+        let whole = found[1].first().and_then(|it| it.json::<WholeReading>().ok());
+        self.space.is_silent.store(reports.is_empty() && whole.is_some(), Ordering::Relaxed);
+        let Some(space) = Space::of(&reports) else { return Ok(whole.map(|whole| whole.space)) };
+        self.count_nodes().await?;
+        let reading = WholeReading { daemons: reports.len(), space };
+        if let Some(corrected) = whole.and_then(|whole| whole.correct(reading)) {
+            return Ok(Some(corrected));
         }
-        Ok(self.space.judge(&reports))
+        let noted_at = *self.space.noted_at.lock().expect("no holder panics");
+        if whole.is_none_or(|whole| !whole.is_like(reading))
+            || noted_at.is_none_or(|time| time.elapsed() > RENEWAL_PERIOD)
+        {
+            // An etcd that is full takes no note, and the reports hold all the same.
+            _ = tokio::spawn(self.clone().note_reading(reading)).await;
+        }
+        Ok(Some(space))
+    }
+
+    async fn note_reading(self, reading: WholeReading) -> Result<(), Error> {
+        *self.space.noted_at.lock().expect("no holder panics") = Some(Instant::now());
+        let lease = self.etcd.grant(RECOVERY_TIME_MAX).await?.0;
+        let options = contrail_etcd::PutOptions::new().with_lease(lease);
+        self.change([], [TxnOp::put(WHOLE_SPACE_KEY, encode(&reading), Some(options))]).await?;
+        Ok(())
     }
 
     async fn count_nodes(&self) -> Result<(), Error> {
@@ -217,12 +245,18 @@ impl Catalog {
             }
             if space.fullness() >= Fullness::NoCaches {
                 let is_reclaiming = self.evict_derived(space).await?;
-                match self.refusal(space, purpose, bytes).await? {
-                    Some(_) if is_reclaiming && !matches!(purpose, Purpose::Derived) => {
-                        return Err(Error::Reclaiming);
-                    }
-                    Some(refusal) => return Err(Error::Full(refusal)),
-                    None => {}
+                if let Some(refusal) = self.refusal(space, purpose, bytes).await?
+                    && !self.fits_reserve(space, purpose, bytes).await?
+                {
+                    let may_evict = !matches!(purpose, Purpose::Upload { is_refused: true, .. });
+                    // Another write may have evicted the last upload since the first look.
+                    let will_have_room = is_reclaiming
+                        || (may_evict && self.evict_uploads(space).await?)
+                        || self.is_reclaiming().await?;
+                    return Err(match will_have_room && !matches!(purpose, Purpose::Derived) {
+                        true => Error::Reclaiming,
+                        false => Error::Full(refusal),
+                    });
                 }
             }
             if self.space.try_write(space, bytes.max(OBJECT_BYTES_MIN)) {
@@ -242,7 +276,7 @@ impl Catalog {
         let limit = match purpose {
             Purpose::Derived => Fullness::NoCaches,
             Purpose::Answer if bytes > SMALL_ANSWER_BYTES_MAX => Fullness::NoLargeAnswers,
-            Purpose::Answer | Purpose::OwedAnswer | Purpose::Expiry => Fullness::NoWrites,
+            Purpose::Answer | Purpose::OwedAnswer => Fullness::NoWrites,
             Purpose::Upload { .. } => Fullness::NoUploads,
         };
         let percent = 100.0 * space.used_ratio;
@@ -251,7 +285,7 @@ impl Catalog {
                 "the store is full ({percent:.0}% is used); delete recordings or add storage"
             )));
         }
-        if let Purpose::Upload { owner } = purpose
+        if let Purpose::Upload { owner, .. } = purpose
             && space.fullness() >= Fullness::NoLargeUsers
             && self.bytes_held_by(owner).await? as f64
                 > LARGE_USER_PART * space.capacity_bytes as f64
@@ -264,14 +298,41 @@ impl Catalog {
         Ok(None)
     }
 
-    /// Whether the store is short of room, and this one folder holds a large part of it.
-    pub(crate) async fn is_in_the_way(&self, name: UploadId) -> Result<bool, Error> {
-        let space = self.space().await.filter(|space| space.fullness() >= Fullness::NoCaches);
-        let Some(space) = space else { return Ok(false) };
-        Ok(self.bytes_in(name).await? as f64 > LARGE_UPLOAD_PART * space.capacity_bytes as f64)
+    /// Whether a write that would be refused may be made all the same, since it makes room.
+    async fn fits_reserve(
+        &self,
+        space: Space,
+        purpose: &Purpose,
+        bytes: u64,
+    ) -> Result<bool, Error> {
+        let Purpose::Upload { owner, makes_room: true, .. } = purpose else { return Ok(false) };
+        if space.fullness() >= Fullness::NoWrites {
+            return Ok(false);
+        }
+        self.space.bytes_by_user.invalidate(owner).await;
+        let (key, held) = (format!("{RESERVE_USERS}{owner}"), self.bytes_held_by(owner).await?);
+        let at_first = self.etcd.get(&key).await?.and_then(|found| found.json().ok());
+        if at_first.is_none() {
+            self.change([absent(&key)], [put(key, &held)]).await?;
+        }
+        let growth = (held + bytes).saturating_sub(at_first.unwrap_or(held));
+        Ok(growth as f64 <= RESERVE_PART_PER_USER * space.capacity_bytes as f64)
     }
 
-    async fn bytes_in(&self, name: UploadId) -> Result<u64, Error> {
+    /// A user whose uploads are not refused has none of the reserve, and may have all of their part again.
+    pub(crate) async fn renew_reserve(&self, owner: &str) -> Result<(), Error> {
+        let key = format!("{RESERVE_USERS}{owner}");
+        let upload = Purpose::Upload { owner: owner.into(), makes_room: false, is_refused: false };
+        if let Some(space) = self.space().await
+            && let Some(found) = self.etcd.get(&key).await?
+            && self.refusal(space, &upload, 0).await?.is_none()
+        {
+            self.delete_keys(&[found]).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn bytes_in(&self, name: UploadId) -> Result<u64, Error> {
         let objects = self.store.list(Some(&name.folder()));
         let sizes = objects.map_ok(|object| object.size.max(OBJECT_BYTES_MIN));
         Ok(sizes.try_fold(0, async |sum, size| Ok(sum + size)).await?)

@@ -42,8 +42,12 @@ const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
 const ADDITIONS: &str = "/contrail/catalog/additions/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
 const CHECKS: &str = "/contrail/catalog/checks/";
-/// `UPLOAD`: nothing, under a lease. A node is about to look whether the upload keeps the store full.
+/// `UPLOAD`: nothing, under a lease. Its sender may not have heard yet that the store is full.
 const REFUSED: &str = "/contrail/catalog/refused/";
+/// `USER`: the bytes that the user held before their first write into a full store's reserve.
+pub(crate) const RESERVE_USERS: &str = "/contrail/catalog/reserve-users/";
+/// The latest reports of the store's space that counted every copy, under a lease.
+pub(crate) const WHOLE_SPACE_KEY: &str = "/contrail/catalog/whole-space";
 /// `MARK`: nothing. See [`crate::marks`].
 pub(crate) const MARKS: &str = "/contrail/catalog/marks/";
 pub(crate) const NEWEST_MARK_KEY: &str = "/contrail/catalog/newest-mark";
@@ -144,6 +148,9 @@ pub(crate) struct Folder {
     /// Whether its run is live or piped, and so comes from a spool.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_spooled: bool,
+    /// Whether a full store has refused this open upload, and its sender has not come back since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_refused: bool,
     /// Whether the upload was resumed, and so has chunks that may have been damaged meanwhile.
     /// A recorder never resumes one.
     #[serde(default)]
@@ -452,6 +459,7 @@ impl Folder {
             idle_at: None,
             lengths_allowed: 0,
             is_spooled: false,
+            is_refused: false,
             label_mark: 0,
             may_be_acknowledged: false,
             kept_until_unix_seconds: 0,
@@ -603,6 +611,11 @@ pub(crate) fn unix_seconds() -> u64 {
 impl UploadId {
     pub(crate) fn random() -> UploadId {
         UploadId(rand::random())
+    }
+
+    pub(crate) fn of_key(user: &str, key: &str) -> UploadId {
+        let hash = blake3::derive_key("contrail upload key", &encode(&(user, key)));
+        UploadId(u128::from_le_bytes(*hash.first_chunk().expect("a hash is longer")))
     }
 
     /// What makes a name that is taken into one that is not.

@@ -18,6 +18,7 @@ use crate::space::Purpose;
 use crate::state::{Folder, Seen, Stage, encode, length_key, put, unix_milliseconds};
 use crate::tails::Relation;
 use crate::turns::{Turn, USUAL_MANIFEST_BYTES_MAX};
+use crate::upload_keys::Keyed;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId, layout};
 
 const OPEN_UPLOADS_PER_USER_MAX: usize = 256;
@@ -70,6 +71,24 @@ impl Catalog {
         change: &LabelChange,
         recording: Option<RecordingId>,
     ) -> Result<UploadId, Error> {
+        self.begin_once(user, change, recording, None).await
+    }
+
+    /// The same, but a repeat with the user's `key` gives the same upload, even once that is saved.
+    pub async fn begin_once(
+        &self,
+        user: &User,
+        change: &LabelChange,
+        recording: Option<RecordingId>,
+        key: Option<&str>,
+    ) -> Result<UploadId, Error> {
+        let upload = match key {
+            None => UploadId::random(),
+            Some(key) => match self.upload_of_key(key, user).await? {
+                Keyed::Begun(upload) => return Ok(upload),
+                Keyed::Free(upload) => upload,
+            },
+        };
         let now = unix_milliseconds();
         // A recorder whose clock is ahead must not keep the name from the runs after it.
         let started = change.started_unix_milliseconds.map_or(now, |started| started.min(now));
@@ -94,8 +113,7 @@ impl Catalog {
         }
         // Only a spool knows when its run began.
         let is_spooled = change.started_unix_milliseconds.is_some();
-        let (upload, folder) =
-            (UploadId::random(), Folder { is_spooled, ..Folder::new(recording, label) });
+        let folder = Folder { is_spooled, ..Folder::new(recording, label) };
         for _ in 0..BEGIN_ATTEMPTS_MAX {
             if let Some((upload, label)) = self.resume_or_register(user, upload, &folder).await? {
                 // So that a rebuild gives the folder back to its owner, however little it has by then.
@@ -131,7 +149,10 @@ impl Catalog {
             return Ok(Some((*name, folder.value.label.clone())));
         }
         if open.len() >= OPEN_UPLOADS_PER_USER_MAX {
-            return Err(Error::TooManyUploads(open.len()));
+            return match self.make_way_for(label, &open).await? {
+                true => Ok(None),
+                false => Err(Error::TooManyUploads(open.len())),
+            };
         }
         let room = self.check_weight(user, &holdings, weight(label))?;
         self.check_room_for_tombstone(user, &own).await?;
@@ -141,6 +162,9 @@ impl Catalog {
     /// Chunks that need not be sent again. Of a very large upload, these are only the first.
     pub async fn received(&self, upload: UploadId, user: &User) -> Result<Vec<ChunkHash>, Error> {
         let folder = self.admit(upload, user).await?;
+        if folder.is_refused {
+            self.set_refused(upload, false).await?;
+        }
         let mut stored = self.first_chunks_in(upload).await?;
         if !stored.is_empty() {
             self.note_old_chunks(upload).await?;
@@ -211,15 +235,15 @@ impl Catalog {
                 Err(error) => return Err(error),
             }
         }
-        let purpose = match makes_room && folder.awaits_expiry() {
-            true => Purpose::Expiry,
-            false => Purpose::Upload { owner: folder.label.owner },
-        };
+        let purpose = folder.purpose(makes_room && folder.awaits_expiry());
         let admission = self.admit_write(&purpose, chunk.len() as u64).await;
-        // A spool's sender goes on trying, and would only send it all again.
-        if matches!(admission, Err(Error::Full(_))) && folder.stage.is_open() && !folder.is_spooled
-        {
-            self.abandon_if_in_the_way(upload);
+        match admission {
+            // A spool's sender goes on trying, and would only send it all again.
+            Err(Error::Full(_)) if folder.stage.is_open() && !folder.is_spooled => {
+                self.note_refusal(upload).await?;
+            }
+            Ok(()) if folder.is_refused => self.set_refused(upload, false).await?,
+            _ => {}
         }
         admission?;
         self.store.put(&upload.chunk(actual), chunk.into()).await?;
@@ -266,11 +290,12 @@ impl Catalog {
             // To save a final manifest again hashes all of its chunks anyway.
             let has_ended = folder.recording == Some(contents.id) && folder.ends_at(contents.id);
             if folder.stage != Stage::Saved || folder.can_grow() {
-                let purpose = match folder.needs_for_expiry(contents.manifest.facts()) {
-                    true => Purpose::Expiry,
-                    false => Purpose::Upload { owner: folder.label.owner },
-                };
-                self.admit_write(&purpose, contents.manifest.stored().len() as u64).await?;
+                // A run's start can move only to a key that is saved.
+                let makes_room =
+                    folder.needs_for_expiry(contents.manifest.facts()) || folder.is_all_old();
+                let bytes = contents.manifest.stored().len() as u64;
+                self.admit_write(&folder.purpose(makes_room), bytes).await?;
+                self.renew_reserve(&folder.label.owner).await?;
             }
             let entry = self.save(upload, user, &contents, ends_run).await?;
             if !is_fresh && folder.has_grown && contents.has_stamped_tail() {
@@ -349,7 +374,11 @@ impl Catalog {
                 },
                 None if !ends_run => self.grow(upload, &own, contents).await?,
                 None => {
-                    self.new_chunks(upload, &own.value, contents).await?;
+                    let new_chunks = self.new_chunks(upload, &own.value, contents).await?;
+                    // A spool that has lost a chunk can still send a shorter length, unless the folder is bound.
+                    if own.value.is_spooled || own.value.has_grown {
+                        self.check_chunks(upload, &new_chunks).await?;
+                    }
                     self.change([own.unchanged()], [own.holding(contents.id)]).await?;
                     None
                 }
@@ -680,6 +709,12 @@ impl Catalog {
             }
         }
         Ok(folder.value)
+    }
+}
+
+impl Folder {
+    fn purpose(&self, makes_room: bool) -> Purpose {
+        Purpose::Upload { owner: self.label.owner.clone(), makes_room, is_refused: self.is_refused }
     }
 }
 

@@ -7,6 +7,7 @@
 mod connections;
 mod failover;
 mod frames;
+mod lanes;
 mod queries;
 mod recordings;
 mod results;
@@ -14,6 +15,7 @@ mod tokens;
 
 use contrail_api::{ApiError, ErrorCode};
 pub use failover::{Client, Node};
+pub use lanes::for_each_chunk;
 pub use recordings::{Destination, TransferProgress};
 pub use reqwest::Method;
 pub use results::{Piece, Results};

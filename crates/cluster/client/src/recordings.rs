@@ -2,35 +2,34 @@
 
 use std::collections::HashSet;
 use std::fmt;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_api::{
-    ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, ErrorCode, Heartbeat, Idleness,
-    ManifestOptions, NewUpload, Readers, Rebuild, RecordingFilter, RecordingList, RetentionAdvice,
-    SavedRecording, Upload, UploadOptions,
+    ApiError, ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, ErrorCode, Heartbeat,
+    Idleness, KeepAlive, ManifestOptions, NewUpload, Readers, Rebuild, RecordingFilter,
+    RecordingList, RetentionAdvice, SavedRecording, Upload, UploadOptions,
 };
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
 use contrail_recording::{Part, PartKind, WholeObjects};
-use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use reqwest::Response;
+use reqwest::{RequestBuilder, Response};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Client, Error, Method};
+use crate::{Client, Error, Method, Node, for_each_chunk};
 
 /// How many chunks travel at once, each to or from a node of its own if there are enough.
 const LANES: usize = 8;
-/// An upload starts over if its folder is deleted under it.
+/// An upload starts over if its folder is deleted before it can have been saved.
 const UPLOAD_ATTEMPTS_MAX: usize = 3;
 /// An upload that has found a node is retried this many times as long as other requests, since a large
 /// store takes a minute to come back from a blackout.
 const UPLOAD_RETRY_FACTOR: u32 = 5;
-/// A change is made again if another came between it and the look at the claim's version.
+/// A change is made again if another surely came between it and the look at the claim's version.
 const CHANGE_ATTEMPTS_MAX: usize = 8;
 const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How often a manifest is sent while the cluster hashes old chunks, for some ten seconds each time.
@@ -98,19 +97,30 @@ impl Client {
         let patient = self.for_upload().await?;
         let mut attempts = 0;
         loop {
+            let mut may_be_saved = false;
             let attempt = async {
                 let upload = patient.begin_upload(&request).await?;
                 let received =
                     upload.received.iter().filter_map(|hash| hash.parse().ok()).collect();
                 let target = Destination::new(&patient, upload.id, None);
-                copy(&manifest, bytes.clone(), source, &*target.store, &received, progress).await?;
+                copy_chunks(&manifest, source, &*target.store, &received, progress).await?;
+                may_be_saved = true;
+                target.store.put(&MANIFEST_NAME.into(), bytes.clone().into()).await?;
                 Ok::<_, Error>(target.saved().expect("the manifest was written").name)
             };
             attempts += 1;
             let outcome = attempt.await;
-            let code = outcome.as_ref().err().and_then(Error::code);
-            let starts_over =
-                matches!(code, Some(ErrorCode::UnknownUpload | ErrorCode::IncompleteUpload));
+            let starts_over = match outcome.as_ref().err().and_then(Error::code) {
+                // A reply may have been lost, and to start over would undo a later deletion.
+                Some(code @ ErrorCode::UnknownUpload) if may_be_saved => {
+                    return Err(
+                        ApiError::new(code, "the recording has been deleted meanwhile").into()
+                    );
+                }
+                code => {
+                    matches!(code, Some(ErrorCode::UnknownUpload | ErrorCode::IncompleteUpload))
+                }
+            };
             if !starts_over || attempts == UPLOAD_ATTEMPTS_MAX {
                 return outcome.map(|name| (manifest.id(), name));
             }
@@ -144,6 +154,12 @@ impl Client {
     /// Says that the upload's recorder is alive.
     pub async fn heartbeat(&self, upload: &str) -> Result<Heartbeat, Error> {
         self.heartbeat_with(upload, Idleness::default()).await
+    }
+
+    /// The same for an upload that began with a key, whatever has become of the token.
+    pub async fn keep_alive(&self, body: &KeepAlive) -> Result<(), Error> {
+        let post = |node: &Node| node.request(Method::POST, "/v1/keep-alive").json(body);
+        self.exchange(post, Response::bytes).await.map(drop)
     }
 
     async fn heartbeat_with(&self, upload: &str, idleness: Idleness) -> Result<Heartbeat, Error> {
@@ -181,7 +197,9 @@ impl Client {
         if manifest.id() != id {
             return Err(damaged("the manifest", "is that of another recording"));
         }
-        copy(&manifest, bytes, &*source, target, &HashSet::new(), progress).await
+        copy_chunks(&manifest, &*source, target, &HashSet::new(), progress).await?;
+        target.put(&MANIFEST_NAME.into(), bytes.into()).await?;
+        Ok(())
     }
 
     pub async fn recordings(&self) -> Result<Vec<SavedRecording>, Error> {
@@ -204,20 +222,20 @@ impl Client {
         change: &ClaimChange,
     ) -> Result<SavedRecording, Error> {
         let path = &format!("/v1/recordings/{id}");
-        self.with_exact_claim(id, choice, |exact, _| async move {
-            self.json(|node| node.bulk(Method::PATCH, path).query(&exact).json(change)).await
-        })
-        .await
+        let patch = |node: &Node| node.bulk(Method::PATCH, path).json(change);
+        self.change_exact_claim(id, choice, patch, Response::json).await?.1
     }
 
-    /// Finds the one claim that `choice` means, and has `send` name it and its version. So a copy of
-    /// the request that failover has left behind can reach neither a newer claim nor a later state.
-    async fn with_exact_claim<T, F: Future<Output = Result<T, Error>>>(
+    /// Finds the one claim that `choice` means, and has the request name it and its version. So a copy that
+    /// failover has left behind can reach neither a newer claim nor a later state. Gives that claim, and
+    /// the request's outcome.
+    async fn change_exact_claim<T, F: Future<Output = reqwest::Result<T>>>(
         &self,
         id: RecordingId,
         choice: &ClaimChoice,
-        send: impl Fn(ClaimPrecondition, SavedRecording) -> F,
-    ) -> Result<T, Error> {
+        build: impl Fn(&Node) -> RequestBuilder,
+        read: impl Fn(Response) -> F,
+    ) -> Result<(SavedRecording, Result<T, Error>), Error> {
         let (path, mut choice) = (format!("/v1/recordings/{id}/claim"), choice.clone());
         let mut attempts = 0;
         loop {
@@ -225,12 +243,26 @@ impl Client {
                 self.json(|node| node.request(Method::GET, &path).query(&choice)).await?;
             choice = ClaimChoice { claim: Some(claim.claim.clone()), name: None, ..choice };
             let version = choice.version.unwrap_or(claim.version);
-            let outcome =
-                send(ClaimPrecondition { claim: claim.claim.clone(), version }, claim).await;
+            let exact = ClaimPrecondition { claim: claim.claim.clone(), version };
+            let sendings = AtomicUsize::new(0);
+            let request = |node: &Node| {
+                sendings.fetch_add(1, Ordering::Relaxed);
+                build(node).query(&exact)
+            };
+            let outcome = self.exchange(request, &read).await;
             attempts += 1;
             let code = outcome.as_ref().err().and_then(Error::code);
             if code != Some(ErrorCode::ClaimChanged) || attempts == CHANGE_ATTEMPTS_MAX {
-                return outcome;
+                return Ok((claim, outcome));
+            }
+            // An earlier sending may have worked, and a new request would undo what came after it.
+            if sendings.into_inner() > 1 {
+                let reason = format!(
+                    "{} was changed by another request while this one had no answer, and was left so; \
+                     look at it, and repeat this if it is still wanted",
+                    claim.name
+                );
+                return Err(ApiError::new(ErrorCode::ClaimChanged, reason).into());
             }
         }
     }
@@ -250,15 +282,12 @@ impl Client {
         choice: &ClaimChoice,
     ) -> Result<SavedRecording, Error> {
         let path = &format!("/v1/recordings/{id}");
-        self.with_exact_claim(id, choice, |exact, claim| async move {
-            let delete = |node: &crate::Node| node.bulk(Method::DELETE, path).query(&exact);
-            match self.exchange(delete, Response::bytes).await {
-                // It was there a moment ago, so this is the repeat of a request that worked.
-                Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(claim),
-                outcome => outcome.map(|_| claim),
-            }
-        })
-        .await
+        let delete = |node: &Node| node.bulk(Method::DELETE, path);
+        match self.change_exact_claim(id, choice, delete, Response::bytes).await? {
+            // It was there a moment ago, so this is the repeat of a request that worked.
+            (claim, Err(error)) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(claim),
+            (claim, outcome) => outcome.map(|_| claim),
+        }
     }
 
     pub async fn set_readers(
@@ -269,11 +298,10 @@ impl Client {
     ) -> Result<Vec<SavedRecording>, Error> {
         let path = &format!("/v1/recordings/{id}/readers");
         let body = &Readers { readers: readers.into() };
-        self.with_exact_claim(id, choice, |exact, _| async move {
-            let put = |node: &crate::Node| node.request(Method::PUT, path).query(&exact).json(body);
-            Ok(self.json::<RecordingList>(put).await?.recordings)
-        })
-        .await
+        let put = |node: &Node| node.request(Method::PUT, path).json(body);
+        let (_, list) =
+            self.change_exact_claim(id, choice, put, Response::json::<RecordingList>).await?;
+        Ok(list?.recordings)
     }
 
     /// Begins a rebuild or joins the one that runs, and tells `progress` of it until it has ended.
@@ -296,6 +324,7 @@ impl Client {
             started_unix_milliseconds: request.started_unix_milliseconds,
             sent_unix_milliseconds: UNIX_EPOCH.elapsed().ok().map(|now| now.as_millis() as u64),
             replaces: request.replaces.clone(),
+            key: request.key.clone(),
         };
         self.json(|node| node.bulk(Method::POST, "/v1/uploads").query(&options()).json(request))
             .await
@@ -338,8 +367,7 @@ impl Destination {
     pub async fn put_to_make_room(&self, hash: ChunkHash, bytes: Bytes) -> Result<(), Error> {
         let route = format!("/v1/uploads/{}/{}", self.upload, hash.name());
         let options = ChunkOptions { makes_room: Some(true) };
-        let put =
-            |node: &crate::Node| node.bulk(Method::PUT, &route).query(&options).body(bytes.clone());
+        let put = |node: &Node| node.bulk(Method::PUT, &route).query(&options).body(bytes.clone());
         self.client.exchange(put, Response::bytes).await.map(drop)
     }
 
@@ -384,8 +412,7 @@ impl Remote {
             return Err(object_store::Error::NotSupported { source });
         };
         let route = format!("/v1/uploads/{upload}/{path}");
-        let put =
-            |node: &crate::Node| node.bulk(Method::PUT, &route).query(&options).body(bytes.clone());
+        let put = |node: &Node| node.bulk(Method::PUT, &route).query(&options).body(bytes.clone());
         if path.as_ref() != MANIFEST_NAME {
             return self
                 .lane()
@@ -475,16 +502,15 @@ async fn read(source: &dyn ObjectStore, path: &Path) -> Result<Bytes, Error> {
     Ok(source.get(path).await?.bytes().await?)
 }
 
-/// Copies every chunk that is not `present`, and then the manifest, which makes it a recording.
-async fn copy(
+/// Copies every chunk that is not `present`.
+async fn copy_chunks(
     manifest: &Manifest,
-    manifest_bytes: Bytes,
     source: &dyn ObjectStore,
     target: &dyn ObjectStore,
     present: &HashSet<ChunkHash>,
     progress: TransferProgress<'_>,
 ) -> Result<(), Error> {
-    let total = manifest.stored_bytes();
+    let (done, total) = (&AtomicU64::new(0), manifest.stored_bytes());
     let copy_one = |chunk: Chunk| async move {
         if !present.contains(&chunk.hash) {
             let path = chunk.name().into();
@@ -492,16 +518,10 @@ async fn copy(
             chunk.hash.verify(&bytes)?;
             target.put(&path, bytes.into()).await?;
         }
-        Ok::<_, Error>(chunk.size)
+        progress(done.fetch_add(chunk.size, Ordering::Relaxed) + chunk.size, total);
+        Ok(())
     };
-    let mut copies = stream::iter(manifest.chunks()).map(copy_one).buffer_unordered(LANES);
-    let mut done = 0;
-    while let Some(size) = copies.try_next().await? {
-        done += size;
-        progress(done, total);
-    }
-    target.put(&MANIFEST_NAME.into(), manifest_bytes.into()).await?;
-    Ok(())
+    for_each_chunk(manifest.chunks(), LANES, copy_one).await
 }
 
 fn absent(path: &str) -> Error {

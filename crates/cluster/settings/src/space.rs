@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 /// Under this etcd prefix each storage daemon has a [`SpaceReport`] in JSON, held by a lease.
 pub const SPACE_REPORTS_PREFIX: &str = "/contrail/store/space/";
 
+/// Chance alone seldom gives a daemon a smaller part of its share.
+const USUAL_SHARE_MIN: f64 = 0.9;
+
 /// One storage daemon's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpaceReport {
@@ -43,6 +46,18 @@ impl SpaceReport {
     pub fn used_ratio(&self) -> f64 {
         self.used_bytes as f64 / self.size_bytes.max(1) as f64
     }
+
+    /// A daemon that has returned empty will get its share back, and the store is no emptier meanwhile.
+    /// Its share is as many bytes as a smaller daemon has, or as large a part as a larger one.
+    fn bytes_once_filled(&self, all: &[SpaceReport]) -> u64 {
+        let share_beside = |other: &SpaceReport| {
+            other.used_bytes.min((other.used_ratio() * self.size_bytes as f64).round() as u64)
+        };
+        let mut shares = Vec::from_iter(all.iter().map(share_beside));
+        let usual = *shares.select_nth_unstable(all.len() / 2).1;
+        let is_being_filled = (self.used_bytes as f64) < USUAL_SHARE_MIN * usual as f64;
+        if is_being_filled { usual } else { self.used_bytes }
+    }
 }
 
 impl Space {
@@ -53,7 +68,7 @@ impl Space {
         let has_spare_daemon = reports.len() as u64 > largest.copies;
         let spare_bytes = if has_spare_daemon { largest.size_bytes } else { 0 };
         let size_bytes = reports.iter().map(|report| report.size_bytes).sum::<u64>() - spare_bytes;
-        let used_bytes = reports.iter().map(|report| report.used_bytes).sum();
+        let used_bytes = reports.iter().map(|report| report.bytes_once_filled(reports)).sum();
         let after_loss = SpaceReport { size_bytes, used_bytes, ..*largest };
         let ratios = reports.iter().map(SpaceReport::used_ratio);
         Some(Space {
@@ -103,5 +118,12 @@ mod tests {
         assert_eq!(percent_used(&[(100, 85); 4]), 85.0);
         assert_eq!(percent_used(&[(100, 50), (100, 50), (100, 50), (100, 50), (200, 100)]), 75.0);
         assert_eq!(percent_used(&[(100, 90), (100, 10), (100, 10), (100, 10), (100, 10)]), 90.0);
+    }
+
+    #[test]
+    fn a_store_is_no_emptier_while_hosts_that_returned_empty_are_filled() {
+        assert_eq!(percent_used(&[(100, 68), (100, 68), (100, 68), (100, 68), (100, 1)]), 85.0);
+        assert_eq!(percent_used(&[(100, 68), (100, 68), (100, 68), (100, 50), (100, 1)]), 85.0);
+        assert_eq!(percent_used(&[(100, 60), (100, 60), (100, 60), (100, 60), (900, 80)]), 80.0);
     }
 }

@@ -2,11 +2,16 @@
 
 use std::{
     collections::BTreeMap,
-    path::{self, PathBuf},
+    path::{self, Path, PathBuf},
 };
 
 use contrail_settings::ClientSettings;
 use serde::{Deserialize, Serialize};
+
+use crate::uptime::Uptime;
+
+/// A smaller difference may be the time between two readings of the clocks.
+const CLOCK_STEP_MILLISECONDS_MIN: u64 = 1000;
 
 /// A `client.toml`, and what it held when it was last read.
 #[derive(Clone, Debug)]
@@ -16,13 +21,17 @@ pub struct Login {
 }
 
 /// A recorder may start while the cluster is away, so at first this has only what `client.toml` says.
-/// It holds no secret.
+/// It holds no token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address {
     pub name: String,
     pub labels: BTreeMap<String, String>,
     /// A run that is sent late must not take its name from one that started after it.
     pub(crate) started_unix_milliseconds: u64,
+    pub(crate) started_uptime: Option<Uptime>,
+    /// Random, so that nobody else knows the [key](Address::upload_key). Release 0.2.0 wrote none.
+    #[serde(default)]
+    pub(crate) nonce: String,
     pub(crate) cluster: ClusterMarks,
     pub(crate) token_hash: String,
     /// Known once the cluster has been reached.
@@ -67,17 +76,38 @@ impl Login {
 impl Address {
     pub fn new(login: &Login, name: String, labels: BTreeMap<String, String>) -> Address {
         let (cluster, token_hash) = (login.cluster(), login.token_hash());
-        let started_unix_milliseconds = jiff::Timestamp::now().as_millisecond().max(0) as u64;
         Address {
             name,
             labels,
-            started_unix_milliseconds,
+            started_unix_milliseconds: unix_milliseconds(),
+            started_uptime: Uptime::now(),
+            nonce: format!("{:032x}", rand::random::<u128>()),
             cluster,
             token_hash,
             user: None,
             upload: None,
             has_saved: false,
         }
+    }
+
+    /// When the run began by the wall clock as it is now, which may have been set since.
+    pub(crate) fn start_by_present_clock(&self) -> u64 {
+        let age = || self.started_uptime.as_ref()?.milliseconds_ago();
+        // The thread may be held up between two readings, so they give only a range.
+        let (least, now, most) = (age(), unix_milliseconds(), age());
+        let noted = self.started_unix_milliseconds;
+        let Some((least, most)) = least.zip(most) else { return noted };
+        let start = noted.clamp(now.saturating_sub(most), now.saturating_sub(least));
+        if start.abs_diff(noted) < CLOCK_STEP_MILLISECONDS_MIN { noted } else { start }
+    }
+
+    /// Names the upload that follows this address's. So each sender of a spool finds the same one, even
+    /// if the disk is read-only, and cannot note it.
+    pub(crate) fn upload_key(&self, spool: &Path) -> String {
+        let Address { nonce, name, labels, upload, .. } = self;
+        let folder = spool.file_name().filter(|_| nonce.is_empty()).map(|it| it.to_string_lossy());
+        let identity = folder.map(|folder| (folder, self.started_unix_milliseconds));
+        hash(&serde_json::json!([nonce, identity, name, labels, upload]).to_string())
     }
 }
 
@@ -93,6 +123,10 @@ impl ClusterMarks {
             || overlap(&self.nodes, &other.nodes)
             || self.client_file == other.client_file
     }
+}
+
+fn unix_milliseconds() -> u64 {
+    jiff::Timestamp::now().as_millisecond().max(0) as u64
 }
 
 fn overlap(some: &[String], others: &[String]) -> bool {

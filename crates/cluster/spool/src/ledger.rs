@@ -8,6 +8,8 @@ use std::{
 
 use contrail_recording::{Chunk, ChunkHash, ChunkSet, Ending, Manifest, Stamp};
 
+use crate::backlog::Backlog;
+
 /// A pipe may get this far ahead of an upload that is making progress.
 const LEAD_BYTES_MAX: u64 = 1 << 30;
 /// An upload that has sent nothing for this long holds no pipe back.
@@ -25,6 +27,8 @@ pub(crate) struct Save {
     pub(crate) chunks: ChunkSet,
     /// Whether it is sent so that the run's old part can expire from a full store.
     pub(crate) makes_room: bool,
+    /// Whether it is only the sound part of the save with its number, which is then still to be sent.
+    pub(crate) is_part: bool,
 }
 
 #[derive(Debug, Default)]
@@ -34,6 +38,7 @@ pub(crate) struct Ledger {
     newest: Option<Arc<Save>>,
     /// The newest length, until the cluster has kept it.
     due: Option<Arc<Save>>,
+    pub(crate) backlog: Backlog,
     /// The length that the sender has in hand.
     sending: Option<Arc<Save>>,
     /// The number of the last save that the cluster has kept.
@@ -74,10 +79,10 @@ struct Held {
 
 impl Save {
     pub(crate) fn new(number: u64, manifest: Manifest) -> Save {
-        Save { number, chunks: manifest.chunk_set(), manifest, makes_room: false }
+        Save { number, chunks: manifest.chunk_set(), manifest, makes_room: false, is_part: false }
     }
 
-    fn names(&self, hash: ChunkHash) -> bool {
+    pub(crate) fn names(&self, hash: ChunkHash) -> bool {
         self.chunks.place_of_hash(hash).is_some()
     }
 }
@@ -109,7 +114,7 @@ impl Ledger {
     }
 
     pub(crate) fn add_length(&mut self, save: Save) {
-        self.newest = Some(Arc::new(save));
+        self.backlog.push(self.newest.insert(Arc::new(save)));
         self.due = self.newest.clone();
     }
 
@@ -162,11 +167,17 @@ impl Ledger {
         (self.shown, self.sending) = (Some(save.number), None);
     }
 
-    /// The chunks of `save` that are here, and have not been sent.
+    /// The chunks of `save` that are here, and have not been sent, in the order of their saves.
     pub(crate) fn unsent(&self, save: &Save) -> Vec<Chunk> {
-        let unsent = self.chunks.iter().filter(|(_, held)| !held.is_sent);
-        let unsent = unsent.map(|(&hash, held)| Chunk { hash, size: held.bytes });
-        unsent.filter(|chunk| save.names(chunk.hash)).collect()
+        let mut unsent = self.held(save);
+        unsent.retain(|chunk| !self.chunks[&chunk.hash].is_sent);
+        unsent.sort_by_cached_key(|chunk| self.chunks[&chunk.hash].save);
+        unsent
+    }
+
+    /// The number of the first save that lacks any of those.
+    pub(crate) fn first_unsent(&self, save: &Save) -> u64 {
+        self.unsent(save).first().map_or(u64::MAX, |chunk| self.chunks[&chunk.hash].save)
     }
 
     /// The chunks of `save` that are here.
@@ -209,8 +220,11 @@ impl Ledger {
     /// The cluster has kept `save`, and has vouched for each of its chunks that is here. Returns the
     /// chunks to remove. The program stays, so that what follows can be read in the spool.
     pub(crate) fn deliver(&mut self, save: &Save) -> Vec<ChunkHash> {
-        (self.delivered, self.sending) = (Some(save.number), None);
-        self.due.take_if(|due| due.number == save.number);
+        if !save.is_part {
+            (self.delivered, self.sending) = (Some(save.number), None);
+            self.due.take_if(|due| due.number == save.number);
+        }
+        self.backlog.forget_through(save.number);
         let program = save.manifest.program_chunks();
         let is_delivered = |&hash: &ChunkHash, held: &mut Held| {
             held.save <= save.number

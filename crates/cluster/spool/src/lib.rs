@@ -5,6 +5,8 @@
 //! `docs/internals/recording-format.md` describes the files.
 
 mod address;
+mod address_file;
+mod backlog;
 mod ledger;
 mod leftovers;
 mod lengths;
@@ -13,6 +15,7 @@ mod saves;
 mod sender;
 mod spool;
 mod transfer;
+mod uptime;
 
 use std::{env, io, path::PathBuf};
 
@@ -41,6 +44,13 @@ pub enum Error {
     NoLock,
     #[error("its file `manifest` is missing, and its chunks cannot be read without that")]
     NoManifest,
+    #[error("its file `spool.json`, which says where it is to go, is lost or damaged: {0}")]
+    NoAddress(io::Error),
+    #[error(
+        "its file `spool.json` is lost or damaged, so nothing says which run on the cluster it \
+         continues. It can be sent once the `chunks` of a download of that run have been added to its own"
+    )]
+    UnknownStart,
     #[error(
         "the disk has lost or damaged {}. The cluster has the first {saved} instructions of the run, \
          and the rest stays in the spool",
@@ -74,6 +84,16 @@ impl Error {
         let Error::Client(error) = self else { return false };
         matches!(error, Recording(contrail_recording::Error::Damaged { .. }))
             || error.code() == Some(ErrorCode::IncompleteUpload)
+    }
+
+    /// Whether the token does not speak for the spool's user, so that no heartbeat is heard either.
+    pub(crate) fn is_of_token(&self) -> bool {
+        match self {
+            Error::Client(error) => {
+                matches!(error.code(), Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden))
+            }
+            other => other.is_for_another(),
+        }
     }
 
     /// Whether waiting is all that it takes. Any other error needs somebody to act.

@@ -71,10 +71,13 @@ pub(crate) async fn mend(
     on_cluster: Option<Arc<dyn ObjectStore>>,
 ) -> Result<Mended, contrail_client::Error> {
     let mut lost = BTreeSet::new();
-    for Chunk { hash, .. } in save.chunks.iter() {
-        if saves.sound_chunk(hash).await.is_err() {
-            saves.ledger().forget_chunk(hash);
-            lost.insert(hash);
+    for chunk in save.chunks.iter() {
+        if saves.sound_chunk(chunk.hash).await.is_ok() {
+            // Its user may have put it back.
+            saves.ledger().add_chunk(chunk, None, 0);
+        } else {
+            saves.ledger().forget_chunk(chunk.hash);
+            lost.insert(chunk.hash);
         }
     }
     let mut sent = InstructionCount(0);

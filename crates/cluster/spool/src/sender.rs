@@ -2,14 +2,16 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
-use contrail_api::{Big, ErrorCode, Idleness, NewUpload, RetentionAdvice, SavedRecording};
+use contrail_api::{
+    Big, ErrorCode, Idleness, KeepAlive, NewUpload, RetentionAdvice, SavedRecording,
+};
 use contrail_client::{Client, Destination};
 use contrail_machine::InstructionCount;
-use contrail_recording::{Manifest, PartKind, RetentionOrder};
+use contrail_recording::{ChunkHash, Manifest, PartKind, RetentionOrder};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Address, Error, Login, Spool,
+    Address, Error, Login, Spool, address_file,
     ledger::{Ledger, Save, Stage},
     mending::mend,
     transfer::{is_kept, transfer},
@@ -33,6 +35,8 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// Once its run has ended, a recorder takes a refusal as final if it has lasted this long.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(60);
+/// Mending reads the whole spool, so while a run goes on it is repeated only this often.
+const MENDING_PERIOD: Duration = Duration::from_secs(600);
 
 /// Sends one spool.
 #[derive(Debug)]
@@ -51,12 +55,24 @@ pub struct Sender {
     shown: InstructionCount,
     /// Where the last length begins that the cluster has kept.
     start: InstructionCount,
-    /// The first length since then for which the cluster had no room.
-    refused: Option<Arc<Save>>,
+    /// Whether the cluster has had no room since then.
+    is_short_of_room: bool,
+    /// With which this process has begun the upload.
+    upload_key: Option<String>,
     /// From the last check of the upload, if that was answered.
     advice: Option<RetentionAdvice>,
+    damage: Option<Damage>,
     next_fresh: Instant,
     next_idle_report: Instant,
+}
+
+/// A chunk that the last mending could not make again.
+#[derive(Clone, Copy, Debug)]
+struct Damage {
+    chunk: ChunkHash,
+    /// How much of the run the cluster has.
+    saved: InstructionCount,
+    found_at: Instant,
 }
 
 /// News of a run that is being followed.
@@ -97,8 +113,10 @@ impl Sender {
             delivered,
             shown: delivered,
             start: delivered,
-            refused: None,
+            is_short_of_room: false,
+            upload_key: None,
             advice: None,
+            damage: None,
             next_fresh,
             next_idle_report: next_fresh,
         }
@@ -110,7 +128,11 @@ impl Sender {
     }
 
     pub(crate) fn open_as(path: &Path, login: Login, standing: Standing) -> Result<Sender, Error> {
-        let (spool, address) = (Spool::open(path)?, Spool::read_address(path)?);
+        let spool = Spool::open(path)?;
+        let address = match standing {
+            Standing::Named => spool.address_for(&login)?,
+            Standing::Own | Standing::Found => address_file::read(path)?,
+        };
         if !address.cluster.may_be_same(&login.cluster()) {
             return Err(Error::OtherCluster(address.cluster.client_file.into()));
         }
@@ -137,7 +159,7 @@ impl Sender {
             self.spool.remove();
             return Ok(None);
         };
-        let saved = self.send_last(save).await?;
+        let saved = self.send_or_mend(save, PartKind::Last).await?;
         self.spool.remove();
         Ok(Some(saved))
     }
@@ -159,13 +181,10 @@ impl Sender {
             };
             let error = match save {
                 Some(save) => {
-                    let save = self.room_maker(&save).filter(|_| !is_closed).unwrap_or(save);
-                    let outcome = match is_closed {
-                        true => self.send_last(save.clone()).await,
-                        false => self.send(save.clone(), PartKind::Length).await,
-                    };
-                    match outcome {
-                        Err(damage @ Error::Damaged { .. }) => return Err(damage),
+                    let save = self.step_towards(&save).filter(|_| !is_closed).unwrap_or(save);
+                    let kind = if is_closed { PartKind::Last } else { PartKind::Length };
+                    match self.send_or_mend(save.clone(), kind).await {
+                        Err(damage @ Error::Damaged { .. }) if is_closed => return Err(damage),
                         damage @ Err(_) if is_closed && is_kept(&damage) => {
                             return damage.map(Some);
                         }
@@ -197,9 +216,21 @@ impl Sender {
                 return Err(error);
             }
             report(Report::Failed(&error));
+            if error.is_of_token() {
+                _ = self.keep_alive().await;
+            }
             let longer = pause.map_or(RETRY_PAUSE_MIN, |pause| RETRY_PAUSE_MAX.min(pause * 2));
             sleep(*pause.insert(if error.is_outage() { RETRY_PAUSE_MIN } else { longer })).await;
         }
+    }
+
+    /// The cluster hears no heartbeat with a token that it refuses, and the run would expire.
+    async fn keep_alive(&self) -> Result<(), Error> {
+        let Some((user, key)) = self.address.user.clone().zip(self.upload_key.clone()) else {
+            return Ok(());
+        };
+        let client = Client::new(&self.login.settings)?.with_retry_timeout(OUTAGE_TIME);
+        Ok(client.keep_alive(&KeepAlive { user, key }).await?)
     }
 
     /// Sends a fresh length, or keeps the upload alive until there may be something to send.
@@ -257,18 +288,38 @@ impl Sender {
         })));
     }
 
-    /// A run's old part expires only once the cluster has a length that lacks it. If there is no room for
-    /// all that is `due`, this is the shortest such length.
-    fn room_maker(&self, due: &Save) -> Option<Arc<Save>> {
+    /// What to send if there is no room for all that is `due`: the longest length whose chunks have been
+    /// taken. Failing that it is the shortest, if the run's old part can then expire.
+    fn step_towards(&self, due: &Save) -> Option<Arc<Save>> {
+        if !self.is_short_of_room {
+            return None;
+        }
         let start = due.manifest.facts().start;
-        let refused = self.refused.as_ref().filter(|_| start.instructions > self.start)?;
-        let shortened = Save::new(refused.number, refused.manifest.starting_at(start)?);
-        Some(Arc::new(Save { makes_room: true, ..shortened }))
+        let first_unsent = self.spool.ledger().first_unsent(due);
+        let step = self.spool.ledger().backlog.step(first_unsent);
+        let makes_room = start.instructions > self.start;
+        let step = step.filter(|step| makes_room || step.number < first_unsent)?;
+        Some(Arc::new(Save { makes_room, ..step.starting_at(start)? }))
     }
 
     /// If the disk has spoiled a chunk, this makes it again, or else sends the part of the run before it.
-    async fn send_last(&mut self, save: Arc<Save>) -> Result<SavedRecording, Error> {
-        match self.send(save.clone(), PartKind::Last).await {
+    async fn send_or_mend(
+        &mut self,
+        save: Arc<Save>,
+        kind: PartKind,
+    ) -> Result<SavedRecording, Error> {
+        if let Some(Damage { chunk, saved, found_at }) = self.damage
+            && kind != PartKind::Last
+            && found_at.elapsed() < MENDING_PERIOD
+            && save.names(chunk)
+            && self.spool.saves.sound_chunk(chunk).await.is_err()
+        {
+            // The heartbeats go on.
+            self.destination = Some(self.connect().await?);
+            return Err(Error::Damaged { chunk, saved });
+        }
+        self.damage = None;
+        match self.send(save.clone(), kind).await {
             Err(error) if error.is_of_lost_chunk() && self.spool.is_own() => {}
             outcome => return outcome,
         }
@@ -279,15 +330,17 @@ impl Sender {
         let on_cluster = newest.map(|id| client.recording_store(id));
         let mended = mend(&self.spool.saves, &save, on_cluster).await?;
         // The upload may have got even a chunk that none of its lengths names.
-        let chunk = match (self.send(save.clone(), PartKind::Last).await, mended.lost.first()) {
+        let chunk = match (self.send(save.clone(), kind).await, mended.lost.first()) {
             (Err(error), Some(&chunk)) if error.is_of_lost_chunk() => chunk,
             (outcome, _) => return outcome,
         };
         let mut saved = mended.sent;
         if let Some(part) = mended.sound_part(self.spool.path().into()).await? {
             saved = part.facts().instructions;
-            self.send(Arc::new(Save::new(save.number, part)), PartKind::Length).await?;
+            let part = Save { is_part: true, ..Save::new(save.number, part) };
+            self.send(Arc::new(part), PartKind::Length).await?;
         }
+        self.damage = Some(Damage { chunk, saved, found_at: Instant::now() });
         Err(Error::Damaged { chunk, saved })
     }
 
@@ -306,7 +359,8 @@ impl Sender {
                 self.spool.ledger().note_shown(&save);
             } else if kind == PartKind::Length || outcome.is_ok() {
                 self.delivered = save.manifest.facts().instructions;
-                (self.start, self.refused) = (save.manifest.facts().start.instructions, None);
+                self.start = save.manifest.facts().start.instructions;
+                self.is_short_of_room = false;
                 // The next sender would need every chunk, if it could not tell where they have gone.
                 let may_remove = self.stored_address == self.address;
                 let deliver = move |ledger: &mut Ledger| {
@@ -317,13 +371,11 @@ impl Sender {
             }
         } else {
             self.spool.ledger().note_failure();
-            let code = if let Err(Error::Client(error)) = &outcome { error.code() } else { None };
-            // The cluster may have saved a later length since, though its reply never came.
-            self.refused.take_if(|_| code == Some(ErrorCode::BadRecording));
-            let is_full = code == Some(ErrorCode::StoreFull);
-            // A tail's chunks leave the spool with the next save.
-            if is_full && save.manifest.prefix().is_some_and(|prefix| !prefix.has_tail()) {
-                self.refused.get_or_insert(save);
+            match if let Err(Error::Client(error)) = &outcome { error.code() } else { None } {
+                Some(ErrorCode::StoreFull) => self.is_short_of_room = true,
+                // The cluster may have saved a later length, though its reply never came.
+                Some(ErrorCode::BadRecording) => self.is_short_of_room = false,
+                _ => {}
             }
         }
         outcome
@@ -350,6 +402,10 @@ impl Sender {
     async fn log_in(&mut self) -> Result<(Client, Option<String>), Error> {
         self.login.reload();
         self.advice = None;
+        let started_unix_milliseconds = self.address.start_by_present_clock();
+        if started_unix_milliseconds != self.address.started_unix_milliseconds {
+            self.set_address(Address { started_unix_milliseconds, ..self.address.clone() });
+        }
         let mut client = Client::new(&self.login.settings)?;
         if self.standing == Standing::Own {
             client = client.with_retry_timeout(OUTAGE_TIME);
@@ -395,14 +451,19 @@ impl Sender {
         let started_unix_milliseconds = Some(self.address.started_unix_milliseconds);
         // The cluster may have saved a length, though its reply never came.
         let replaces = self.address.upload.clone().filter(|_| !may_begin_again);
-        let request =
-            NewUpload { name, labels, recording: None, started_unix_milliseconds, replaces };
-        let upload = match client.begin_upload(&request).await {
-            outcome if code(&outcome) == Some(ErrorCode::UnknownUpload) => {
+        let key = Some(self.address.upload_key(self.spool.path()));
+        let mut request =
+            NewUpload { name, labels, recording: None, started_unix_milliseconds, replaces, key };
+        let upload = loop {
+            let outcome = client.begin_upload(&request).await;
+            if code(&outcome) != Some(ErrorCode::UnknownUpload) {
+                break outcome?.id;
+            }
+            if !may_begin_again || request.key.take().is_none() {
                 return Err(Error::StartIsGone);
             }
-            outcome => outcome?.id,
         };
+        self.upload_key = request.key;
         self.spool.ledger().forget_what_was_sent();
         self.set_address(Address { upload: Some(upload.clone()), ..self.address.clone() });
         Ok(upload)

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{self, Path},
     sync::{Arc, MutexGuard},
+    time::UNIX_EPOCH,
 };
 
 use contrail_recording::{LatestEvent, MANIFEST_NAME, Manifest, Retention, WholeObjects};
@@ -13,12 +14,11 @@ use object_store::ObjectStore;
 use rustix::process::geteuid;
 
 use crate::{
-    Address, Error,
+    Address, Error, Login, address_file,
     ledger::{Ledger, Save, Stage},
     saves::{Intake, Purpose, Saves},
 };
 
-const ADDRESS_NAME: &str = "spool.json";
 /// Only the kernel's lock on this file counts, so it ends with its process.
 const LOCK_NAME: &str = "lock";
 /// This file is there until the first save, and again once the cluster has acknowledged the last. Without
@@ -106,7 +106,10 @@ impl Spool {
     }
 
     pub fn is_at(path: &Path) -> bool {
-        path.join(ADDRESS_NAME).is_file()
+        let has = |name| path.join(name).is_file();
+        has(address_file::NAME)
+            || has(address_file::SPARE_NAME)
+            || (has(LOCK_NAME) && (has(MANIFEST_NAME) || has(SPARE_NAME)))
     }
 
     pub fn path(&self) -> &Path {
@@ -145,14 +148,28 @@ impl Spool {
         self.saves.ledger()
     }
 
-    pub(crate) fn read_address(path: &Path) -> io::Result<Address> {
-        let damaged = |error| io::Error::other(format!("{ADDRESS_NAME} is damaged: {error}"));
-        serde_json::from_slice(&fs::read(path.join(ADDRESS_NAME))?).map_err(damaged)
+    /// The address of a spool that the user of `login` has asked to send. Removing the file of a spool
+    /// that has reached no cluster frees it for another.
+    pub(crate) fn address_for(&self, login: &Login) -> Result<Address, Error> {
+        let is_removed = !self.path().join(address_file::NAME).try_exists()?;
+        match address_file::read(self.path()) {
+            Ok(spare) if is_removed && spare.user.is_none() => {
+                Ok(Address { cluster: login.cluster(), ..spare })
+            }
+            Ok(address) => Ok(address),
+            Err(_) if !self.ledger().is_whole() => Err(Error::UnknownStart),
+            Err(_) => {
+                let folder = self.path().canonicalize()?;
+                let name = folder.file_name().unwrap_or_default().display().to_string();
+                let made_at = self.lock.metadata()?.modified()?.duration_since(UNIX_EPOCH);
+                let started_unix_milliseconds = made_at.unwrap_or_default().as_millis() as u64;
+                Ok(Address { started_unix_milliseconds, ..Address::new(login, name, [].into()) })
+            }
+        }
     }
 
     pub(crate) fn write_address(&self, address: &Address) -> io::Result<()> {
-        let text = serde_json::to_vec_pretty(address)?;
-        let write = || contrail_settings::write_private(&self.saves.path.join(ADDRESS_NAME), &text);
+        let write = || address_file::write(self.path(), address);
         write().or_else(|_| self.lock.set_len(0).and_then(|()| write()))
     }
 
@@ -162,7 +179,9 @@ impl Spool {
         _ = fs::remove_file(self.saves.path.join(SPARE_NAME));
         _ = fs::rename(self.saves.path.join(MANIFEST_NAME), self.saves.path.join(EMPTY_NAME));
         _ = fs::remove_dir_all(self.saves.path.join("chunks"));
-        _ = fs::remove_file(self.saves.path.join(ADDRESS_NAME));
+        for name in [address_file::SPARE_NAME, address_file::NAME] {
+            _ = fs::remove_file(self.saves.path.join(name));
+        }
         _ = fs::remove_dir_all(&self.saves.path);
     }
 }

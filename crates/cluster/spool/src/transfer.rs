@@ -1,14 +1,8 @@
 //! Taking one save to the cluster, and finding out which of its chunks the cluster vouches for.
 
-use std::{
-    future::ready,
-    sync::atomic::{AtomicBool, Ordering},
-};
-
 use contrail_api::{ErrorCode, SavedRecording};
 use contrail_client::Destination;
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, MAX_CHUNK_BYTES, Part, PartKind};
-use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 
 use crate::{Error, Spool, ledger::Save};
@@ -86,19 +80,11 @@ async fn send_once(
     Ok(destination.saved().expect("the manifest was written"))
 }
 
-/// After a failure no further request begins, but those under way go on. On a thin link they could
-/// otherwise be begun again for ever.
 async fn for_each_chunk<F: Future<Output = Result<(), contrail_client::Error>>>(
     chunks: Vec<Chunk>,
     request: impl Fn(ChunkHash) -> F,
 ) -> Result<(), contrail_client::Error> {
     let largest_bytes = chunks.iter().map(|chunk| chunk.size).fold(1, u64::max);
-    let has_failed = AtomicBool::new(false);
-    stream::iter(chunks)
-        .take_while(|_| ready(!has_failed.load(Ordering::Relaxed)))
-        .map(|chunk| request(chunk.hash))
-        .buffer_unordered((BYTES_AT_ONCE / largest_bytes).clamp(1, CHUNKS_AT_ONCE_MAX) as usize)
-        .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
-        .fold(Ok(()), |first, next| ready(first.and(next)))
-        .await
+    let lanes = (BYTES_AT_ONCE / largest_bytes).clamp(1, CHUNKS_AT_ONCE_MAX) as usize;
+    contrail_client::for_each_chunk(chunks, lanes, |chunk| request(chunk.hash)).await
 }

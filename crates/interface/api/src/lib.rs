@@ -47,7 +47,7 @@ pub use queries::{
 };
 pub use recordings::{
     ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, FreshLength, Heartbeat, Idleness,
-    KeptFrom, ManifestOptions, NewUpload, Newcomer, Readers, Rebuild, RecordingFilter,
+    KeepAlive, KeptFrom, ManifestOptions, NewUpload, Newcomer, Readers, Rebuild, RecordingFilter,
     RecordingList, RetentionAdvice, RunFacts, SavedRecording, Upload, UploadOptions,
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};

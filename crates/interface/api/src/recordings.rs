@@ -186,6 +186,9 @@ pub struct NewUpload {
     /// Likewise.
     #[serde(skip)]
     pub replaces: Option<String>,
+    /// Likewise.
+    #[serde(skip)]
+    pub key: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -197,6 +200,18 @@ pub struct UploadOptions {
     pub sent_unix_milliseconds: Option<u64>,
     /// An earlier upload of this run. If that was saved and then deleted, the answer is `unknown_upload`.
     pub replaces: Option<String>,
+    /// A text that nobody else can guess. A repeat with the same key gives the same upload, or
+    /// `unknown_upload` if that was saved and then deleted.
+    pub key: Option<String>,
+}
+
+/// A recorder's sign of life while its token is refused.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeepAlive {
+    /// Who began its upload.
+    pub user: String,
+    /// With which that began.
+    pub key: String,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]

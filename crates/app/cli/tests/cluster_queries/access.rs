@@ -23,7 +23,7 @@ use crate::strangers::trusting;
 
 const NAME: &str = "a-confidential-name";
 /// These answer every user, and the test sees that they say nothing of the recording.
-const OPEN_TO_ALL: [&str; 14] = [
+const OPEN_TO_ALL: [&str; 15] = [
     "DELETE /v1/session",
     "GET /healthz",
     "GET /metrics",
@@ -36,6 +36,7 @@ const OPEN_TO_ALL: [&str; 14] = [
     "GET /v1/recordings",
     "GET /v1/session",
     "GET /v1/sign-on",
+    "POST /v1/keep-alive",
     "POST /v1/sign-on",
     "POST /v1/sign-on/device",
 ];

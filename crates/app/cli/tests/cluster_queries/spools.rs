@@ -228,6 +228,7 @@ async fn a_run_that_is_deleted_before_its_sender_has_heard_of_any_save_stays_del
     let mut address: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     let saved = site.client.recordings().await.unwrap().remove(0);
     (address["upload"], address["user"]) = (saved.claim.into(), saved.owner.into());
+    address["checksum"].take();
     fs::write(path, address.to_string()).unwrap();
     fs::rename(copy, spool).unwrap();
 

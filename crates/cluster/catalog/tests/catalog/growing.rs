@@ -197,3 +197,79 @@ async fn a_recording_expires_unless_it_is_held_in_use_or_growing_and_not_by_a_ju
         assert_eq!(names, expected, "after round {round}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_end_that_lacks_a_chunk_leaves_the_run_open_for_its_sound_part() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let spooled = LabelChange { started_unix_milliseconds: Some(1), ..named("run") };
+    let upload = catalog.begin(&user("ada"), &spooled, None).await.unwrap();
+    let lengths = Sample::lengths(0, 3);
+    for part in &lengths[..2] {
+        assert!(matches!(lengths[3].finish(catalog, upload).await, Err(Error::Incomplete { .. })));
+        part.send(catalog, upload).await.unwrap();
+    }
+    lengths[3].send(catalog, upload).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_uploads_of_recorders_that_were_killed_at_once_make_way_for_later_ones() {
+    let Fixture { catalog, .. } = &Fixture::with_one_member().await;
+    let start_at = async |time| {
+        let spooled = LabelChange { started_unix_milliseconds: Some(time), ..named("run") };
+        catalog.begin(&user("ada"), &spooled, None).await
+    };
+    let unfinished = Sample::new(1).stage(catalog).await;
+    for time in 1..=256 {
+        start_at(time).await.unwrap();
+    }
+    // Or recorders that are alive would push each other out for ever.
+    assert!(matches!(start_at(1).await, Err(Error::TooManyUploads(_))));
+    Sample::new(2).upload(catalog).await.unwrap();
+    Sample::new(1).finish(catalog, unfinished).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_names_one_upload_until_that_is_abandoned_and_none_once_it_is_deleted() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let begin =
+        async |who, key| catalog.begin_once(&user(who), &named("run"), None, Some(key)).await;
+    let (sample, upload) = (Sample::new(1), begin("ada", "key").await.unwrap());
+    sample.send(catalog, upload).await.unwrap();
+    assert_eq!(begin("ada", "key").await.unwrap(), upload);
+    catalog.delete_named(sample.id, None, &user("ada")).await.unwrap();
+    let abandoned = begin("eve", "key").await.unwrap();
+    catalog.clean(0).await.unwrap();
+    assert!(matches!(begin("ada", "key").await, Err(Error::UnknownUpload(_))));
+    assert_ne!(begin("eve", "key").await.unwrap(), abandoned);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_keeps_its_own_run_from_expiring_and_only_while_that_can_grow() {
+    const STEP: Duration = Duration::from_millis(10);
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    for (name, length) in ["alive", "dead", "ended"].into_iter().zip(Sample::lengths(0, 2)) {
+        let upload = catalog.begin_once(&user("ada"), &named(name), None, Some(name)).await;
+        length.send(catalog, upload.unwrap()).await.unwrap();
+    }
+    for _ in 0..5 {
+        for (user, key) in [("ada", "alive"), ("eve", "dead"), ("ada", "ended")] {
+            catalog.keep_alive(user, key).await.unwrap();
+        }
+        catalog.expire(3 * STEP, STEP, &BTreeSet::new()).await.unwrap();
+    }
+    let names = catalog.list().await.unwrap().into_iter().map(|it| it.label.name);
+    assert_eq!(Vec::from_iter(names), ["alive"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_takes_a_live_runs_name_only_if_its_own_run_began_later() {
+    const HOUR: u64 = 3_600_000_000_000;
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let began = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64 - 2 * HOUR;
+    let spooled =
+        LabelChange { started_unix_milliseconds: Some(began / 1_000_000), ..named("run") };
+    let upload = catalog.begin(&user("ada"), &spooled, None).await.unwrap();
+    Sample::early_riser(began).send(catalog, upload).await.unwrap();
+    assert_ne!(Sample::early_riser(began - HOUR).upload(catalog).await.unwrap().label.name, "run");
+    assert_eq!(Sample::early_riser(began + HOUR).upload(catalog).await.unwrap().label.name, "run");
+}

@@ -39,6 +39,8 @@ pub(crate) struct Hesitant {
     pub(crate) failing: Mutex<Option<String>>,
     /// The next read of an object whose path has this is told that there is none.
     pub(crate) denied_once: Mutex<Option<String>>,
+    /// This object reads as other bytes, though nothing has written it.
+    pub(crate) rotten: Mutex<Option<Path>>,
     /// Listings fail.
     pub(crate) is_unlistable: AtomicBool,
     /// Listings miss every object whose path has this, as they can while it is being replaced.
@@ -84,6 +86,7 @@ impl ObjectStore for Hesitant {
         if self.unwritable.lock().unwrap().is_some_and(|start| path.as_ref().starts_with(start)) {
             return Err(refusal());
         }
+        self.rotten.lock().unwrap().take_if(|rotten| rotten == path);
         hesitate(self.objects.put_opts(path, body, how)).await
     }
 
@@ -111,6 +114,11 @@ impl ObjectStore for Hesitant {
             .is_some()
         {
             return InMemory::new().get_opts(path, how).await;
+        }
+        if !how.head && self.rotten.lock().unwrap().as_ref() == Some(path) {
+            let other = InMemory::new();
+            other.put_opts(path, "rot".into(), PutOptions::default()).await?;
+            return other.get_opts(path, how).await;
         }
         let part = *self.unreadable.lock().unwrap();
         if !how.head && part.is_some_and(|part| path.as_ref().contains(part)) {

@@ -342,3 +342,36 @@ async fn a_run_is_read_though_listings_miss_its_manifest() {
         length.assert_whole(&fixture.catalog).await;
     }
 }
+
+/// How many lengths are acknowledged after a chunk has rotted. Then a copy mends the run.
+async fn lengths_over_a_rotten_chunk(reread_bytes: u64) -> usize {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 4));
+    let catalog = &fixture.catalog.clone().with_reread_bytes(reread_bytes);
+    let upload = lengths[0].begin_run(&fixture.catalog).await;
+    extend(&fixture.catalog, upload, &lengths[..2]).await.unwrap();
+    let last = lengths[0].chunks.iter().map(|(hash, _)| hash).max().unwrap();
+    *fixture.store.rotten.lock().unwrap() =
+        Some(format!("recordings/{upload}/{}", last.name()).into());
+    let (mut outcome, mut count) = (extend(catalog, upload, &lengths[1..3]).await, 0);
+    while outcome.is_ok() && count < lengths[2].chunks.len() {
+        (outcome, count) = (lengths[2].finish(catalog, upload).await, count + 1);
+    }
+    for outcome in [outcome, extend(catalog, upload, &lengths[2..4]).await] {
+        assert!(matches!(outcome, Err(Error::DamagedRun { chunk, .. }) if chunk == *last));
+    }
+    lengths[0].upload(catalog).await.unwrap();
+    extend(catalog, upload, &lengths[3..]).await.unwrap();
+    count
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chunk_that_rots_with_no_write_stops_the_acknowledgements() {
+    assert_eq!(lengths_over_a_rotten_chunk(64 << 20).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rot_in_a_large_run_stops_the_very_next_acknowledgement() {
+    const SYMPTOM: &str = "it is found only in its turn";
+    let count = lengths_over_a_rotten_chunk(256 << 10).await;
+    contrail_testkit::open_bug("K6", SYMPTOM, || assert_eq!(count, 0, "{SYMPTOM}"));
+}

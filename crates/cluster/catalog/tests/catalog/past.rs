@@ -6,7 +6,7 @@ use std::time::Duration;
 use contrail_catalog::{Catalog, Error, Quota, Role, pin, unpin};
 use contrail_etcd::Txn;
 use contrail_machine::InstructionCount;
-use contrail_recording::RetentionOrder;
+use contrail_recording::{ChunkHash, RetentionOrder};
 use futures::future::{MaybeDone, maybe_done};
 use object_store::ObjectStoreExt;
 
@@ -355,4 +355,28 @@ async fn neither_a_quota_nor_a_full_store_refuses_the_length_that_lets_the_past_
         clean(catalog).await;
     }
     assert!(!first.is_listed(catalog).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_only_claims_to_make_room_cannot_fill_the_store_for_others() {
+    let fixture = Fixture::start().await;
+    let (catalog, mut service) = (&fixture.catalog, Service::start(&fixture.catalog).await);
+    service.serve().await;
+    for _ in 0..LIFE {
+        clean(catalog).await;
+    }
+    let put_one_percent = async |filler: u8| {
+        let (ada, chunk) = (user("ada"), vec![filler; 1 << 20]);
+        catalog.put_chunk_for(service.upload, &ada, ChunkHash::of(&chunk), chunk.into(), true).await
+    };
+    for fillers in [0..3, 3..6] {
+        report(&fixture, 85).await;
+        for filler in fillers {
+            put_one_percent(filler).await.unwrap();
+        }
+        assert!(matches!(put_one_percent(9).await, Err(Error::Full(_))));
+        // Once she has had room again, she may use the reserve once more.
+        report(&fixture, 50).await;
+        Sample::new(1).upload(catalog).await.unwrap();
+    }
 }

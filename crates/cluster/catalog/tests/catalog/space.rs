@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use contrail_catalog::{Catalog, Error, exists, pin, unpin};
+use contrail_catalog::{Catalog, Error, UploadId, exists, pin, unpin};
 use contrail_etcd::{MEMBERS_PREFIX, Txn, TxnOp};
 use contrail_recording::ChunkHash;
 use contrail_settings::{Durability, SPACE_REPORTS_PREFIX, SpaceReport};
@@ -180,31 +180,81 @@ async fn a_full_store_is_no_emptier_for_reports_that_are_missing() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_large_upload_that_is_refused_halfway_gives_its_room_back() {
-    let fixture = Fixture::start().await;
+/// Eve's upload of `sample`, which holds 6% of a store that is 76% full.
+async fn large_upload(fixture: &Fixture, sample: &Sample) -> UploadId {
     let (catalog, eve, chunk) = (&fixture.catalog, user("eve"), vec![0; 6 << 20]);
-    let upload = catalog.begin(&eve, &named("large"), None).await.unwrap();
-    let put =
-        async || catalog.put_chunk(upload, &eve, ChunkHash::of(&chunk), chunk.clone().into()).await;
-    put().await.unwrap();
-    report(&fixture, 86).await;
-    while !matches!(put().await.unwrap_err(), Error::Full(_)) {}
-    let began = Instant::now();
+    let upload = catalog.begin(&eve, &named("large"), Some(sample.id)).await.unwrap();
+    catalog.put_chunk(upload, &eve, ChunkHash::of(&chunk), chunk.into()).await.unwrap();
+    report(fixture, 76).await;
+    upload
+}
+
+async fn refuse(fixture: &Fixture, upload: UploadId) {
+    report(fixture, 86).await;
+    let outcome =
+        fixture.catalog.put_chunk(upload, &user("eve"), ChunkHash::of(b""), "".into()).await;
+    assert!(matches!(outcome, Err(Error::Full(_))));
+}
+
+async fn want_room_until_it_is_freed(fixture: &Fixture) {
+    let (derived, began) = (fixture.catalog.derived_store(&Sample::new(2).id), Instant::now());
     while !fixture.objects().await.is_empty() {
-        assert!(began.elapsed() < Duration::from_secs(300), "its chunks stay");
+        assert!(began.elapsed() < Duration::from_secs(120), "its chunks stay");
+        derived.put(&"block".into(), "x".into()).await.unwrap_err();
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_large_upload_that_is_refused_halfway_gives_its_room_back() {
+    let fixture = Fixture::start().await;
+    refuse(&fixture, large_upload(&fixture, &Sample::new(1)).await).await;
+    let (catalog, other) = (&fixture.catalog, Sample::new(2));
+    assert!(catalog.can_make_room_for(other.id, &"graph".into()).await.unwrap());
+    assert!(matches!(other.claim(catalog, "bob", "run").await, Err(Error::Reclaiming)));
+    let began = Instant::now();
+    while fixture.objects().await.iter().any(|path| path.as_ref().contains("/chunks/")) {
+        assert!(began.elapsed() < Duration::from_secs(300), "its chunks stay");
+        other.claim(catalog, "bob", "run").await.unwrap_err();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_upload_resumes_if_nobody_has_needed_its_room() {
+    let (fixture, sample) = (Fixture::start().await, Sample::new(1));
+    let (catalog, upload) = (&fixture.catalog, large_upload(&fixture, &sample).await);
+    refuse(&fixture, upload).await;
+    tokio::time::sleep(Duration::from_secs(13)).await;
+    catalog.clean(9).await.unwrap();
+    catalog.received(upload, &user("eve")).await.unwrap();
+    refuse(&fixture, upload).await;
+
+    let rerun = catalog.begin(&user("eve"), &named("large"), Some(sample.id)).await.unwrap();
+    assert_eq!(catalog.received(rerun, &user("eve")).await.unwrap().len(), 1);
+    assert!(!catalog.can_make_room_for(sample.id, &"graph".into()).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_upload_gives_its_room_to_a_graph_after_a_whole_round() {
+    let (fixture, sample) = (Fixture::start().await, Sample::new(1));
+    large_upload(&fixture, &sample).await;
+    for _ in 0..2 {
+        assert!(!fixture.catalog.can_make_room_for(sample.id, &"graph".into()).await.unwrap());
+        fixture.catalog.clean(9).await.unwrap();
+    }
+    assert!(fixture.catalog.can_make_room_for(sample.id, &"graph".into()).await.unwrap());
+    want_room_until_it_is_freed(&fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_starts_while_reports_are_missing_admits_nothing_to_a_full_store() {
-    const SYMPTOM: &str = "a full store has taken an upload";
     let fixture = Fixture::start().await;
     report(&fixture, 86).await;
     let lose = TxnOp::delete(format!("{SPACE_REPORTS_PREFIX}storage-0"), None);
+    let new_node =
+        || Catalog::new(fixture.etcd.clone(), fixture.store.clone(), Durability::Vouched);
     fixture.etcd.txn(Txn::new().and_then([lose])).await.unwrap();
-    let new_node = Catalog::new(fixture.etcd.clone(), fixture.store.clone(), Durability::Vouched);
-    let outcome = Sample::new(1).claim(&new_node, "ada", "run").await;
-    contrail_testkit::open_bug("K48", SYMPTOM, || assert!(outcome.is_err(), "{SYMPTOM}"));
+    let outcome = Sample::new(1).claim(&new_node(), "ada", "run").await;
+    assert!(matches!(outcome, Err(Error::NotDurable(_))), "a full store has taken an upload");
 }

@@ -99,7 +99,7 @@ fn cluster_routes() -> Routes {
 
 /// Those that need no token.
 fn open_routes() -> Routes {
-    operations::probes().merge(sign_on::routes())
+    operations::probes().merge(sign_on::routes()).merge(recordings::open_routes())
 }
 
 fn assemble(service: Arc<dyn Service>, guarded: Router, open: Router) -> Router {

@@ -13,9 +13,9 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use contrail_api::{
     ApiError, Big, ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, ErrorCode,
-    FreshLength, Heartbeat, Idleness, KeptFrom, ManifestOptions, NewUpload, QueryState, Readers,
-    Rebuild, RecordingFilter, RecordingList, RetentionAdvice, RunFacts, SavedRecording, Upload,
-    UploadOptions,
+    FreshLength, Heartbeat, Idleness, KeepAlive, KeptFrom, ManifestOptions, NewUpload, QueryState,
+    Readers, Rebuild, RecordingFilter, RecordingList, RetentionAdvice, RunFacts, SavedRecording,
+    Upload, UploadOptions,
 };
 use contrail_catalog::{
     Choice, ClaimVersion, Entry, Error, Findings, Label, LabelChange, Length, RebuildProgress,
@@ -76,6 +76,10 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(rebuild_catalog, begin_rebuild, view_rebuild))
 }
 
+pub(super) fn open_routes() -> Routes {
+    Routes::new().routes(routes!(keep_alive))
+}
+
 /// Begins or resumes an upload. Send its chunks in any order to any nodes, then its manifest.
 #[utoipa::path(post, path = "/v1/uploads", tag = "recordings", request_body = NewUpload,
     responses((status = OK, body = Upload), (status = "default", body = ApiError)))]
@@ -100,7 +104,8 @@ async fn begin_upload(
     let label = LabelChange { name: Some(name), tags, is_held: None, started_unix_milliseconds };
     let recording = recording.map(|id| parse("recording ID", &id)).transpose()?;
     let user = user(caller);
-    let upload = node.storage.catalog.begin(&user, &label, recording).await.map_err(refusal)?;
+    let upload = node.storage.catalog.begin_once(&user, &label, recording, options.key.as_deref());
+    let upload = upload.await.map_err(refusal)?;
     let received = node.storage.catalog.received(upload, &user).await.map_err(refusal)?;
     allowance.reserve(received.len() as u64 * RECEIVED_CHUNK_BYTES).await?;
     let received = received.iter().map(ToString::to_string).collect();
@@ -151,6 +156,21 @@ async fn note_heartbeat(
     });
     let period = contrail_catalog::heartbeat_period(&node.limits);
     Ok(Json(Heartbeat { period_milliseconds: period.as_millis() as u64, retention }))
+}
+
+/// Keeps the growing run whose upload began with this key from expiring, while its recorder's token is
+/// refused. It changes nothing else, and the answer does not say whether there is such a run.
+#[utoipa::path(post, path = "/v1/keep-alive", tag = "recordings", security(()), request_body = KeepAlive,
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn keep_alive(
+    State(node): State<Arc<Node>>,
+    JsonBody(KeepAlive { user, key }): JsonBody<KeepAlive>,
+) -> Result<StatusCode, ApiError> {
+    if node.limits.recording_retention_seconds.is_some() {
+        node.check_etcd(EtcdCheck::Recent).await?;
+        node.storage.catalog.keep_alive(&user, &key).await.map_err(refusal)?;
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Ends an upload. Success means that the recording is on three machines, and in the catalog.

@@ -2,6 +2,7 @@
 
 use contrail_machine::InstructionCount;
 use contrail_recording::RetentionOrder;
+use contrail_spool::leftovers;
 
 use super::{Step::*, *};
 
@@ -136,13 +137,97 @@ fn a_run_whose_start_has_expired_is_saved_up_to_its_last_sound_length() {
     assert!(!site.replay(sound.id()).start.is_zero() && Spool::is_at(&site.path));
 }
 
+/// The chunk with the run's last two messages, which no replay gives.
+fn last_messages(site: &Site, run: &Recording) -> PathBuf {
+    let (mut chunks, checkpoints) = (run.manifest().chunks(), run.manifest().checkpoint_chunks());
+    chunks.retain(|chunk| !checkpoints.contains(chunk));
+    site.path.join(chunks.iter().max_by_key(|chunk| chunk.size).unwrap().name())
+}
+
 #[test]
 fn a_run_that_goes_on_is_sent_up_to_a_damaged_chunk() {
-    const SYMPTOM: &str = "the cluster has nothing";
+    let (site, run) = leftover(true, false);
+    let file = last_messages(&site, &run);
+    flip_a_bit(&file);
+    let sender = site.follow();
+    site.warns_of("chunks/");
+    let part = site.cluster.store().newest.clone().expect("the cluster has nothing");
+    assert_eq!(site.replay(part.id()).outputs, MESSAGES - 2);
+
+    flip_a_bit(&file);
+    eventually(|| site.heard.lock().unwrap().saved.contains(&run.id()));
+    site.finish(sender).unwrap();
+    assert_eq!(site.replay(run.id()).outputs, MESSAGES);
+}
+
+#[test]
+fn the_sound_part_of_a_run_that_goes_on_does_not_pass_for_all_of_it() {
+    let (mut site, run) = leftover(true, false);
+    let file = last_messages(&site, &run);
+    flip_a_bit(&file);
+    let sender = site.follow();
+    site.warns_of("chunks/");
+    site.finish(sender).unwrap_err();
+    flip_a_bit(&file);
+    site.send_leftover().unwrap();
+    assert_eq!(site.replay(run.id()).outputs, MESSAGES);
+}
+
+#[test]
+fn a_checkpoint_is_made_again_while_the_run_goes_on() {
     let (site, run) = leftover(true, false);
     flip_a_bit(&site.path.join(run.manifest().checkpoint_chunks()[2].name()));
-    let _sender = site.follow();
-    site.warns_of("chunks/");
-    let is_sent = site.cluster.store().newest.is_some();
-    contrail_testkit::open_bug("M13", SYMPTOM, || assert!(is_sent, "{SYMPTOM}"));
+    let (_sender, heard) = (site.follow(), || site.heard.lock().unwrap());
+    eventually(|| [heard()].iter().any(|it| it.saved.len() + it.warnings.len() > 0));
+    assert_eq!(heard().saved, [run.id()]);
+}
+
+#[test]
+fn a_spool_whose_address_is_lost_or_damaged_goes_on_with_its_own_upload() {
+    let spoils: [fn(&Path); 3] = [
+        flip_a_bit,
+        |file| fs::remove_file(file).unwrap(),
+        |file| fs::write(file, fs::read_to_string(file).unwrap().replace("ann", "ano")).unwrap(),
+    ];
+    for spoil in spoils {
+        let (mut site, run) = leftover(true, true);
+        spoil(&site.path.join("spool.json"));
+        assert_eq!(leftovers(site.path.parent().unwrap()).unwrap(), [site.path.clone()]);
+        site.send_leftover().unwrap();
+        assert_eq!(site.replay(run.id()).outputs, MESSAGES);
+        assert_eq!(site.cluster.store().uploads, 1);
+    }
+}
+
+#[test]
+fn a_spool_with_no_address_at_all_is_named_and_is_sent_only_when_its_user_asks() {
+    for is_begun in [false, true] {
+        let (mut site, run) = leftover(true, is_begun);
+        for name in ["spool.json", "spare-spool.json"] {
+            _ = fs::remove_file(site.path.join(name));
+        }
+        for hash in site.cluster.store().chunks.keys() {
+            _ = fs::remove_file(site.path.join(hash.name()));
+        }
+        assert!(site.send_leftover().unwrap_err().to_string().contains("spool.json"));
+        let open = || Sender::open(&site.path, site.login.clone());
+        assert_eq!(open().is_err(), is_begun);
+        for (hash, bytes) in &site.cluster.store().chunks {
+            fs::write(site.path.join(hash.name()), bytes).unwrap();
+        }
+        site.runtime.block_on(open().unwrap().send_all()).unwrap();
+        assert_eq!(site.replay(run.id()).outputs, MESSAGES);
+    }
+}
+
+#[test]
+fn a_spool_that_never_reached_its_cluster_goes_to_another_once_its_address_is_removed() {
+    let (mut site, run) = leftover(true, false);
+    let other = Login { file: "/other.toml".into(), ..site.runtime.block_on(site.cluster.serve()) };
+    site.spool = None;
+    assert!(Sender::open(&site.path, other.clone()).is_err());
+    fs::remove_file(site.path.join("spool.json")).unwrap();
+    assert!(site.runtime.block_on(send_leftover(&site.path, &other)).is_err());
+    site.runtime.block_on(Sender::open(&site.path, other).unwrap().send_all()).unwrap();
+    assert_eq!(site.replay(run.id()).outputs, MESSAGES);
 }

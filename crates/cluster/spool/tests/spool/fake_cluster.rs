@@ -1,7 +1,7 @@
 //! A node that takes one upload into memory by the catalog's rules, and has faults on demand.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
     io,
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
@@ -10,7 +10,7 @@ use std::{
 use axum::{
     Json, Router,
     extract::{DefaultBodyLimit, Path, Query, State},
-    routing::{get, post, put},
+    routing::{get, patch, post, put},
 };
 use bytes::Bytes;
 use contrail_api::{ApiError, ChunkOptions, ErrorCode, ManifestOptions};
@@ -31,6 +31,10 @@ pub(crate) struct Store {
     pub(crate) newest: Option<Arc<Manifest>>,
     pub(crate) acknowledged: HashSet<ChunkHash>,
     pub(crate) uploads: usize,
+    /// The parameters of each request that began one.
+    pub(crate) beginnings: Vec<HashMap<String, String>>,
+    pub(crate) keys_kept_alive: Vec<Value>,
+    pub(crate) no_room_for: HashSet<ChunkHash>,
     pub(crate) refuses_small_chunks: bool,
     /// Once this is set there is room again, but each reply about this length is lost.
     pub(crate) unanswered: Option<RecordingId>,
@@ -40,6 +44,8 @@ pub(crate) struct Store {
     pub(crate) has_retention: bool,
     /// So many further requests are refused.
     pub(crate) refusals: usize,
+    /// The answers to the next manifests and changes of a claim.
+    pub(crate) errors: VecDeque<ErrorCode>,
     /// So many further chunks are stored wrongly.
     pub(crate) bad_writes: usize,
 }
@@ -66,10 +72,12 @@ impl FakeCluster {
             .route("/readyz", get(async || ()))
             .route("/v1/session", get(session))
             .route("/v1/uploads", post(begin))
+            .route("/v1/keep-alive", post(keep_alive))
             .route("/v1/uploads/{upload}/heartbeat", put(heartbeat))
             .route("/v1/uploads/{upload}/chunks/{hash}", put(put_chunk))
             .route("/v1/uploads/{upload}/manifest", put(put_manifest))
             .route("/v1/recordings", get(list))
+            .route("/v1/recordings/{id}", patch(change_claim).delete(change_claim))
             .route("/v1/recordings/{id}/chunks/{hash}", get(get_chunk))
             .route("/v1/recordings/{id}/claim", get(get_claim))
             .route("/v1/recordings/{id}/manifest", get(get_manifest))
@@ -97,6 +105,10 @@ impl FakeCluster {
 impl Store {
     pub(crate) fn lose_unacknowledged_chunks(&mut self) {
         self.chunks.retain(|hash, _| self.acknowledged.contains(hash));
+    }
+
+    fn next_error(&mut self) -> Reply<()> {
+        self.errors.pop_front().map_or(Ok(()), |code| Err(ApiError::new(code, "on purpose")))
     }
 
     fn sound_chunk(&self, hash: ChunkHash) -> Option<Bytes> {
@@ -130,8 +142,16 @@ async fn session(State(cluster): State<FakeCluster>) -> Reply {
     cluster.admit().map(|_| Json(token))
 }
 
-async fn begin(State(cluster): State<FakeCluster>) -> Reply {
+async fn keep_alive(State(cluster): State<FakeCluster>, Json(body): Json<Value>) {
+    cluster.store().keys_kept_alive.push(body["key"].clone());
+}
+
+async fn begin(
+    State(cluster): State<FakeCluster>,
+    Query(parameters): Query<HashMap<String, String>>,
+) -> Reply {
     cluster.admit()?.uploads += 1;
+    cluster.store().beginnings.push(parameters);
     Ok(Json(json!({ "id": "upload", "received": [] })))
 }
 
@@ -151,7 +171,8 @@ async fn put_chunk(
     bytes: Bytes,
 ) -> Reply<()> {
     let mut store = cluster.admit()?;
-    if store.is_full && store.unanswered.is_none() && options.makes_room.is_none() {
+    let is_full = store.is_full && store.unanswered.is_none() && options.makes_room.is_none();
+    if is_full || store.no_room_for.contains(&hash) {
         return Err(ApiError::new(ErrorCode::StoreFull, "the store is full"));
     }
     if store.refuses_small_chunks && bytes.len() < crate::LARGE {
@@ -168,6 +189,7 @@ async fn put_manifest(
     bytes: Bytes,
 ) -> Reply {
     let (mut store, manifest) = (cluster.admit()?, Arc::new(Manifest::from_stored(bytes).unwrap()));
+    store.next_error()?;
     if store.unanswered == Some(manifest.id()) {
         return Err(ApiError::new(ErrorCode::Internal, "the reply is lost"));
     }
@@ -190,6 +212,11 @@ async fn list(State(cluster): State<FakeCluster>) -> Reply {
 async fn get_claim(State(cluster): State<FakeCluster>, Path(id): Path<RecordingId>) -> Reply {
     let found = cluster.admit()?.manifests.get(&id).map(|manifest| Json(claim(manifest)));
     found.ok_or(ApiError::new(ErrorCode::UnknownRecording, "no recording"))
+}
+
+async fn change_claim(cluster: State<FakeCluster>, id: Path<RecordingId>) -> Reply {
+    cluster.store().next_error()?;
+    get_claim(cluster, id).await
 }
 
 async fn get_chunk(

@@ -118,6 +118,8 @@ fn an_idle_recorder_says_that_it_is_refused() {
         acknowledges_a_length(&site);
         site.cluster.store().refusals = usize::MAX;
         site.warns_of("refused on purpose");
+        let key = site.cluster.store().beginnings[0]["key"].clone();
+        eventually(|| site.cluster.store().keys_kept_alive.contains(&key.as_str().into()));
     });
     let mut script = Script::of([Message(9), Silence, Silence, refuse]);
     script.record(site.spool().store(), &rare_checkpoints(), site.saving(false)).unwrap();
@@ -218,4 +220,57 @@ fn a_chunk_that_is_under_way_is_not_given_up_because_another_fails() {
     site.cluster.store().refuses_small_chunks = true;
     site.send_leftover().unwrap_err();
     assert_eq!(site.cluster.store().chunks.len(), 1);
+}
+
+#[test]
+fn a_store_with_room_for_a_part_of_the_backlog_gets_that_part() {
+    let site = Site::new();
+    let spooled = |outputs| {
+        eventually(|| manifest_in(&site.path).is_some_and(|it| it.facts().outputs == outputs));
+        manifest_in(&site.path).unwrap()
+    };
+    let mut part = None;
+    let steps = [Message(1), Message(2), then(|| part = Some(spooled(2))), Message(3)];
+    let saving = Saving { has_interim_saves: false, ..site.saving(true) };
+    let options = Options::checkpoint_every(PER_MESSAGE);
+    let run = Script::of(steps).record(site.spool().store(), &options, saving).unwrap();
+    let (part, mut rest) = (part.unwrap(), run.manifest().chunks());
+    rest.retain(|chunk| !part.chunks().contains(chunk));
+    site.cluster.store().no_room_for = rest.iter().map(|chunk| chunk.hash).collect();
+    let (_sender, heard) = (site.follow(), || site.heard.lock().unwrap());
+    eventually(|| heard().warnings.iter().filter(|it| it.contains("is full")).count() > 1);
+    assert_eq!(heard().saved, [part.id()]);
+}
+
+#[test]
+fn each_sender_of_a_spool_that_takes_no_writes_asks_for_the_same_upload() {
+    let mut site = Site::new();
+    let store = site.spool().store();
+    Script::of([Message(9)]).record(store, &rare_checkpoints(), saving(false)).unwrap();
+    let file = site.path.join("spool.json");
+    let unchanged = fs::read(&file).unwrap();
+    site.cluster.store().is_full = true;
+    for _ in 0..2 {
+        site.send_leftover().unwrap_err();
+        fs::write(&file, &unchanged).unwrap();
+    }
+    let beginnings = &site.cluster.store().beginnings;
+    assert_eq!(beginnings[0]["key"], beginnings[1]["key"]);
+}
+
+#[test]
+fn a_runs_start_follows_a_clock_that_is_set_before_the_cluster_is_reached() {
+    const HOUR: i64 = 3_600_000;
+    for error in [HOUR, -HOUR] {
+        let mut site = Site::new();
+        let store = site.spool().store();
+        Script::of([Message(9)]).record(store, &rare_checkpoints(), saving(false)).unwrap();
+        let mut address = serde_json::to_value(&site.address).unwrap();
+        let started = address["started_unix_milliseconds"].as_i64().unwrap();
+        address["started_unix_milliseconds"] = (started + error).into();
+        fs::write(site.path.join("spool.json"), address.to_string()).unwrap();
+        site.send_leftover().unwrap();
+        let sent = &site.cluster.store().beginnings[0]["started_unix_milliseconds"];
+        assert!((sent.parse::<i64>().unwrap() - started).abs() < HOUR / 2);
+    }
 }

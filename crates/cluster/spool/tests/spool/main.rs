@@ -3,6 +3,7 @@
 mod damage;
 mod fake_cluster;
 mod faults;
+mod lost_replies;
 mod random_runs;
 
 use std::{
