@@ -154,7 +154,8 @@ impl Catalog {
         }
     }
 
-    async fn lineage_in(
+    /// The same for one claim. No two claims have the same run, though they may have the same lengths.
+    pub async fn lineage_in(
         &self,
         folder: UploadId,
         id: RecordingId,

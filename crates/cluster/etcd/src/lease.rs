@@ -22,6 +22,9 @@ pub struct Lease {
 }
 
 impl Lease {
+    /// The least that etcd grants with its default election timeout.
+    pub const LIFE_MIN: Duration = Duration::from_secs(2);
+
     pub async fn hold(etcd: &Etcd, time_to_live: Duration) -> Result<Lease, Error> {
         let id = etcd.grant(time_to_live).await?;
         let (renewals, renewed_at) = watch::channel(Instant::now());
@@ -52,7 +55,12 @@ impl Lease {
 
     /// Whether etcd has confirmed the lease within `span`.
     pub fn confirmed_within(&self, span: Duration) -> bool {
-        self.renewed_at.has_changed().is_ok() && self.renewed_at.borrow().elapsed() < span
+        !self.has_expired() && self.renewed_at.borrow().elapsed() < span
+    }
+
+    /// Whether etcd has said that the lease is over.
+    pub fn has_expired(&self) -> bool {
+        self.renewed_at.has_changed().is_err()
     }
 
     /// Returns once etcd has said that the lease is over. While etcd is silent, so is this.

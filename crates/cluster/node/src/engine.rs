@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use contrail_engine::{
-    Admission, Asker, BlobId, Config, DiskCache, EDITION, Engine, Launcher, Library, Member,
-    NodeId, NodeSize, Objects, Streams, Transport, Trust,
+    Admission, Asker, BlobId, Config, DiskCache, EDITION, Engine, Failure, Launcher, Library,
+    Member, NodeId, NodeSize, Objects, Streams, Transport, Trust,
 };
 use contrail_peers::{Dialer, Links, MemberSize, PeerId, Roster};
 use contrail_recording::{Error, Lineage, Recording, RecordingId};
@@ -112,8 +112,8 @@ impl Library for Recordings {
         self.health.consulting_catalog(self.shelf.objects(id)).await.map(Objects::All)
     }
 
-    async fn lineage(&self, id: RecordingId) -> Option<Lineage> {
-        self.shelf.lineage(id).await
+    async fn lineage(&self, id: RecordingId) -> Result<Option<Lineage>, Failure> {
+        self.shelf.lineage(id).await.map_err(|error| Failure::Unavailable(error.to_string()))
     }
 
     fn graph_store(&self, id: RecordingId) -> Option<Arc<dyn ObjectStore>> {

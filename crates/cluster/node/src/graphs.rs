@@ -44,8 +44,10 @@ impl AwaitedLinks {
 
 /// Under the policies that the settings name. If this fails, the first query links the recording.
 pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, entry: Entry) {
-    if node.streams.announce_saved(&entry).await || node.link_on_upload.is_empty() {
-        return;
+    match node.streams.announce_saved(&entry).await {
+        Ok(false) => {}
+        Ok(true) => return,
+        Err(error) => return tracing::info!(%error, "cannot announce a saved recording"),
     }
     let link = async {
         for &policy in &node.link_on_upload {

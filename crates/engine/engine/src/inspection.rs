@@ -98,10 +98,8 @@ impl Engine {
                 _followed: None,
             }));
         }
-        let (driver, lineage) = (&self.0, self.0.library.lineage(id).await);
-        let find = async || {
-            Ok::<_, Failure>(Followed::find(driver, &self.open(id).await?, lineage, policy).await)
-        };
+        let (driver, lineage) = (&self.0, self.0.library.lineage(id).await?);
+        let find = async || Followed::find(driver, &self.open(id).await?, lineage, policy).await;
         let mut followed = find().await?;
         let is_coming = |followed: &mut Followed| followed.is_near(span, driver.cores_for_query());
         if let Some(coming) = followed.take_if(|it| it.root_for(span).is_none() && is_coming(it)) {

@@ -90,14 +90,14 @@ impl Prepared {
         }
         let (recording, lineage) =
             tokio::join!(driver.library.open(id, asker), driver.library.lineage(id));
-        let (recording, mut series) =
-            (recording.map_err(failure)?, series(id, lineage, query.policy));
+        let (recording, lineage) = (recording.map_err(failure)?, lineage?);
+        let mut series = series(id, lineage, query.policy);
         recording.clip(&mut query);
         let has_outputs = query.observed == Observed::Outputs;
         let may_read = source == Source::GraphIfLinked;
         let followed =
             Followed::find(driver, &recording, lineage.filter(|_| may_read), query.policy);
-        let mut followed = followed.await;
+        let mut followed = followed.await?;
         let is_whole = followed.as_ref().is_some_and(Followed::has_whole_length);
         let mut graph = match (has_outputs || may_read) && !is_whole {
             true => {
@@ -113,8 +113,8 @@ impl Prepared {
             // A question replays whatever the graph has yet to reach, and so waits for no follower.
             let start = ends[0].span.start;
             let span = Span { start, end: if has_outputs { ends[1].span.end } else { start } };
-            graph =
-                unless_store_is_down(driver, series, followed.look_up(driver, span, cores)).await;
+            let look_up = async { followed.look_up(driver, span, cores).await.unwrap_or(graph) };
+            graph = unless_store_is_down(driver, series, look_up).await;
         }
         followed.take_if(|_| matches!(graph, Lookup::Absent | Lookup::Unknown));
         let unlinked = (has_outputs && matches!(graph, Lookup::Absent)).then_some(id);
@@ -203,7 +203,7 @@ pub(crate) async fn link(
     policy: Policy,
 ) -> Result<Job, Failure> {
     let recording = driver.library.open(id, asker).await.map_err(failure)?;
-    let series = series(id, driver.library.lineage(id).await, policy);
+    let series = series(id, driver.library.lineage(id).await?, policy);
     let budget = recording.manifest().stored_bytes().saturating_mul(LINK_BUDGET_PER_RECORDED_BYTE);
     Ok(Job::link(series, layout(&recording, &driver.config), budget.max(LINK_BUDGET_MIN)))
 }
@@ -215,7 +215,7 @@ pub(crate) async fn inspect(
     policy: Policy,
     requests: Vec<Bytes>,
 ) -> Result<Job, Failure> {
-    let series = series(id, driver.library.lineage(id).await, policy);
+    let series = series(id, driver.library.lineage(id).await?, policy);
     let recording = driver.library.open(id, asker).await.map_err(failure)?;
     let mut layout = layout(&recording, &driver.config);
     let checkpoints = std::mem::take(&mut layout.checkpoints).len().max(1) as u64;

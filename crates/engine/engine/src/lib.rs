@@ -144,8 +144,8 @@ pub trait Library: Send + Sync {
         let asker = Asker { user: UserId::default(), admission: Admission::Granted };
         self.open(id, asker).await.map(Objects::Of)
     }
-    /// `None` unless the recording is known to be a length of a growing run.
-    async fn lineage(&self, id: RecordingId) -> Option<Lineage>;
+    /// `None` unless the recording is a length of a growing run.
+    async fn lineage(&self, id: RecordingId) -> Result<Option<Lineage>, Failure>;
     /// Where the linked graphs of a recording, or of a [run](Lineage::run), are kept. `None` if it has no such place.
     fn graph_store(&self, id: RecordingId) -> Option<Arc<dyn ObjectStore>>;
     /// `None` if its growing runs are not linked as streams.
@@ -310,9 +310,10 @@ impl Engine {
         &self.0.config
     }
 
-    /// All lengths of a run share theirs. `None` if the recording has no place for derived objects.
+    /// All lengths of a run share theirs. `None` if the recording has no place for derived objects, or that is not known now.
     pub async fn word_filters(&self, id: RecordingId) -> Option<contrail_recording::WordFilters> {
-        let run = self.0.library.lineage(id).await.map_or(id, |lineage| RecordingId(lineage.run));
+        let run =
+            self.0.library.lineage(id).await.ok()?.map_or(id, |lineage| RecordingId(lineage.run));
         Some(self.0.config.trust.word_filters(self.0.library.graph_store(run)?))
     }
 
@@ -405,9 +406,13 @@ impl Engine {
     }
 
     /// The members that [`Engine::set_members`] must include, for such a query to run.
-    pub async fn preference(&self, recording: RecordingId, policy: Policy) -> Preference {
-        let series = jobs::series(recording, self.0.library.lineage(recording).await, policy);
-        Preference::new(series, self.0.config.cores_per_query)
+    pub async fn preference(
+        &self,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<Preference, Failure> {
+        let series = jobs::series(recording, self.0.library.lineage(recording).await?, policy);
+        Ok(Preference::new(series, self.0.config.cores_per_query))
     }
 
     /// `absent` has the sizes of the nodes that have lately left, and may be restarting.
@@ -508,8 +513,8 @@ impl Library for Local {
         is_known.then(|| self.recording.clone()).ok_or(contrail_recording::Error::Missing)
     }
 
-    async fn lineage(&self, _: RecordingId) -> Option<Lineage> {
-        None
+    async fn lineage(&self, _: RecordingId) -> Result<Option<Lineage>, Failure> {
+        Ok(None)
     }
 
     fn graph_store(&self, _: RecordingId) -> Option<Arc<dyn ObjectStore>> {

@@ -39,8 +39,6 @@ pub struct Run {
     prepared: Option<Prepared>,
     /// Its wait for a follower, which goes on while nobody calls.
     awaiting: Option<AbortOnDropHandle<()>>,
-    /// Whether a stream's graph has failed it once.
-    has_replanned: bool,
     /// The graph that it makes, if it is a link.
     graph: Option<(RecordingId, Policy)>,
     monitor: Monitor,
@@ -277,7 +275,6 @@ impl Run {
             is_complete,
             prepared,
             awaiting: None,
-            has_replanned: false,
             graph: None,
             monitor,
             wake,
@@ -318,15 +315,19 @@ impl Run {
         let (own_passes, driver) = (&prepared.own_passes, &self.driver);
         let asker = Asker { user: self.user, admission: self.admission };
         let subject = (RecordingId(own_passes.layout.recording), asker);
-        let again =
-            Prepared::query(driver, subject, own_passes.query.clone(), Source::GraphIfLinked);
-        if let Some(again) = again.await? {
+        let again = loop {
+            let query = own_passes.query.clone();
+            let again = Prepared::query(driver, subject, query, Source::GraphIfLinked).await?;
             // It is waited for although its root has the span only if that root cannot be read.
-            let is_damaged = |followed: &&Followed| followed.root_for(own_passes.span()).is_some();
-            if let Some(followed) = again.awaited().filter(is_damaged) {
-                followed.discard(driver);
+            let has_span = |followed: &&Followed| followed.root_for(own_passes.span()).is_some();
+            match again.as_ref().and_then(Prepared::awaited).filter(has_span) {
+                Some(unreadable) => unreadable.report_unreadable(driver).await?,
+                None => break again,
             }
-            *prepared = again;
+        };
+        match again {
+            Some(again) => *prepared = again,
+            None => prepared.linked = None,
         }
         prepared.followed.take_if(|_| prepared.linked.is_none());
         let job = prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone();
@@ -370,18 +371,9 @@ impl Run {
         let Some(damaged) = prepared.graph() else { return Err(failure) };
         if let Some(followed) = &prepared.followed {
             // A root is held for its readers, but a node that has been paused or cut off loses its holds.
-            if !self.has_replanned {
-                followed.refresh(&self.driver).await;
-                self.replan_on_stream().await?;
-                self.has_replanned = true;
-                return Ok(());
-            }
-            tracing::warn!(query = %self.query, %failure, "answering by the query's own passes");
-            followed.discard(&self.driver);
-            (prepared.linked, prepared.followed) = (None, None);
-            let job = prepared.own_passes.clone();
-            self.submit(job);
-            return Ok(());
+            tracing::info!(query = %self.query, %failure, "planning a query again");
+            followed.report_unreadable(&self.driver).await?;
+            return self.replan_on_stream().await;
         }
         let (driver, id) = (self.driver.clone(), RecordingId(prepared.own_passes.layout.recording));
         let query = prepared.own_passes.query.clone();

@@ -292,8 +292,8 @@ impl Library for TwoRecordings {
         Ok(self.0.iter().find(|recording| recording.id() == id).unwrap().clone())
     }
 
-    async fn lineage(&self, _: RecordingId) -> Option<Lineage> {
-        None
+    async fn lineage(&self, _: RecordingId) -> Result<Option<Lineage>, Failure> {
+        Ok(None)
     }
 
     fn graph_store(&self, _: RecordingId) -> Option<Arc<dyn ObjectStore>> {

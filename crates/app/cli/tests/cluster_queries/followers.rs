@@ -6,10 +6,14 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
-use contrail_api::{Big, ClaimChoice, ExplanationRequest, Follower, GraphState, NewUpload, Warmth};
-use contrail_client::Destination;
+use contrail_api::{
+    Big, ClaimChoice, ExplanationRequest, Follower, Graph, GraphState, NewUpload, QueryStatus,
+    Warmth,
+};
+use contrail_client::{Client, Destination};
+use contrail_engine::Launcher;
 use contrail_launcher::testing::TestCluster;
-use contrail_machine::{Cpu, InstructionCount, Received};
+use contrail_machine::{Cpu, InstructionCount, Received, Span};
 use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
 use contrail_recording::{
     MANIFEST_NAME, Notice, Options, Recording, Retention, RetentionOrder, Saving, Traffic,
@@ -25,13 +29,13 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use tokio::task::block_in_place;
 
 use crate::greedy_users::metric;
-use crate::harness::{Site, assert_answer, ended, eventually, oracle};
+use crate::harness::{NodeTask, Site, assert_answer, ended, eventually, oracle};
 
 const INSTRUCTIONS: u64 = 40_000_000;
 const CHECKPOINTS: u64 = 40;
 
 /// A run of the routing server, whose lengths reach the cluster when the test says.
-struct GrowingRun {
+pub(crate) struct GrowingRun {
     lengths: Vec<Recording>,
     destination: Destination,
     sent: HashSet<String>,
@@ -61,7 +65,7 @@ impl<T: Traffic> Traffic for PacedTraffic<T> {
 }
 
 impl GrowingRun {
-    async fn begin(site: &Site) -> GrowingRun {
+    pub(crate) async fn begin(site: &Site) -> GrowingRun {
         GrowingRun::begin_keeping(site, None).await
     }
 
@@ -90,13 +94,27 @@ impl GrowingRun {
         block_in_place(|| record_and_save(store, elf, &mut paced, &options, go_on, saving))
             .unwrap();
         paced.lengths.extend(paced.saves.try_iter());
-        let upload = NewUpload { name: "routing".into(), ..NewUpload::default() };
+        GrowingRun::of(site, "routing", paced.lengths).await
+    }
+
+    async fn of(site: &Site, name: &str, lengths: Vec<Recording>) -> GrowingRun {
+        let upload = NewUpload { name: name.into(), ..NewUpload::default() };
         let destination = site.client.streamed_upload(&upload).await.unwrap();
-        GrowingRun { lengths: paced.lengths, destination, sent: HashSet::new() }
+        GrowingRun { lengths, destination, sent: HashSet::new() }
+    }
+
+    /// Saves one length after another, as a run must whose start moves, and returns the first that `is_last`.
+    async fn grow_until(&mut self, is_last: impl Fn(Span) -> bool) -> Recording {
+        loop {
+            let length = self.lengths.remove(0);
+            if is_last(self.save(length.clone()).await.span()) {
+                return length;
+            }
+        }
     }
 
     /// Saves the first length that has so many tenths of the run.
-    async fn grow_to(&mut self, tenths: u64) -> Recording {
+    pub(crate) async fn grow_to(&mut self, tenths: u64) -> Recording {
         let is_long_enough =
             |length: &&Recording| length.facts().instructions.0 >= INSTRUCTIONS / 10 * tenths;
         let length = if tenths < 10 {
@@ -122,16 +140,28 @@ impl GrowingRun {
 
 /// Checks all flows of the length, and says how they were found.
 async fn ask(site: &Site, length: &Recording, policy: Policy) -> Warmth {
+    check_flows(&site.client, length, policy).await.progress.unwrap().warmth
+}
+
+async fn check_flows(client: &Client, length: &Recording, policy: Policy) -> QueryStatus {
     let query = Query { policy, grain: Grain::Event, ..Query::default() };
-    let id = site.client.submit(&length.id().to_string(), &query).await.unwrap().id;
-    assert_answer(&site.client, &id, &oracle(length, &query).await).await;
-    ended(&site.client, &id).await.progress.unwrap().warmth
+    let id = client.submit(&length.id().to_string(), &query).await.unwrap().id;
+    assert_answer(client, &id, &oracle(length, &query).await).await;
+    ended(client, &id).await
 }
 
 async fn assert_read_from_graph(site: &Site, length: &Recording, policy: Policy) {
-    let is_linked = async || ask(site, length, policy).await == Warmth::Linked;
+    let is_linked = async || {
+        let status = check_flows(&site.client, length, policy).await;
+        (status.progress.unwrap().warmth == Warmth::Linked, status.coordinator)
+    };
     let what = format!("the graph answers for {:?}", length.span());
-    site.holds_but_for_outages(&what, is_linked).await;
+    site.holds_but_for_an_outage(&what, is_linked).await;
+}
+
+async fn graph_of(client: &Client, length: &Recording) -> Graph {
+    let mut graphs = client.graphs(length.id()).await.unwrap().graphs.into_iter();
+    graphs.find(|graph| graph.policy == Policy::Table.name()).unwrap()
 }
 
 async fn follower(site: &Site, policy: Policy) -> Option<Follower> {
@@ -139,7 +169,7 @@ async fn follower(site: &Site, policy: Policy) -> Option<Follower> {
     followers.into_iter().find(|follower| follower.policy == policy.name())
 }
 
-async fn await_linked(site: &Site, length: &Recording, policy: Policy) -> Follower {
+pub(crate) async fn await_linked(site: &Site, length: &Recording, policy: Policy) -> Follower {
     let has_length = |follower: Follower| follower.linked_until.0 >= length.facts().instructions.0;
     eventually("the length is linked", async || {
         follower(site, policy).await.is_some_and(has_length)
@@ -264,9 +294,9 @@ async fn a_flow_in_a_growing_run_is_explained_by_its_graph() {
             if has_made_some {
                 site.client.empty_caches().await.unwrap();
             }
-            !has_made_some
+            (!has_made_some, "node-0".into())
         };
-        site.holds_but_for_outages("the explanation makes no summary", makes_no_summary).await;
+        site.holds_but_for_an_outage("the explanation makes no summary", makes_no_summary).await;
     }
 }
 
@@ -291,10 +321,132 @@ async fn a_length_that_ends_before_the_newest_begins_gets_a_graph_of_its_own() {
     let site =
         Site::with_limits(1, Limits { link_as_recorded: Vec::new(), ..Limits::default() }).await;
     let mut run = GrowingRun::begin_keeping(&site, Some(INSTRUCTIONS / 20)).await;
-    let first = run.grow_to(0).await;
-    let mut later = run.lengths.split_off(1).into_iter();
-    while run.save(later.next().unwrap()).await.span().start < first.span().end {}
+    let first = run.grow_until(|_| true).await;
+    run.grow_until(|span| span.start >= first.span().end).await;
     let is_linked = async || ask(&site, &first, Policy::Data).await == Warmth::Linked;
     eventually("queries have earned a link", is_linked).await;
     assert_eq!(site.client.followers().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn runs_that_share_lengths_each_have_their_own_graph() {
+    let site = Site::with_limits(2, Limits::default()).await;
+    let mut run = GrowingRun::begin(&site).await;
+    let mut replica = GrowingRun::of(&site, "replica", run.lengths.clone()).await;
+    let shared = run.grow_to(1).await;
+    await_linked(&site, &shared, Policy::Table).await;
+    site.client.unlink(shared.id(), Policy::Table).await.unwrap();
+    replica.grow_to(1).await;
+    eventually("it is announced", async || follower(&site, Policy::Table).await.is_some()).await;
+    let (longer, own) = (replica.grow_to(3).await, run.grow_to(2).await);
+    for length in [&longer, &own] {
+        assert_read_from_graph(&site, length, Policy::Table).await;
+    }
+
+    GrowingRun::of(&site, "copy", Vec::new()).await.save(own.clone()).await;
+    for node in 0..2 {
+        check_flows(&site.through(node), &own, Policy::Table).await;
+    }
+    site.delete_once_unused("routing").await;
+    let copy = site.client.recording(own.id()).await.unwrap().claim;
+    let is_linked = async |client| graph_of(client, &own).await.state == GraphState::Linked;
+    eventually("the copy is linked", async || is_linked(&site.client).await).await;
+    for node in 0..2 {
+        let graph = graph_of(&site.through(node), &own).await;
+        assert_eq!(
+            (graph.state, graph.follower.unwrap().claim),
+            (GraphState::Linked, copy.clone())
+        );
+    }
+    assert_read_from_graph(&site, &own, Policy::Table).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_length_that_begins_before_its_runs_graph_is_not_called_linked_and_can_be_linked() {
+    let site = Site::with_limits(1, Limits::default()).await;
+    let mut run = GrowingRun::begin_keeping(&site, Some(INSTRUCTIONS / 10)).await;
+    let early = run.grow_until(|span| span.end.0 >= INSTRUCTIONS / 10).await;
+    let newest = run.grow_until(|span| span.start > early.span().start).await;
+    site.client.unlink(newest.id(), Policy::Table).await.unwrap();
+    assert_read_from_graph(&site, &newest, Policy::Table).await;
+
+    let graph = graph_of(&site.client, &early).await;
+    assert_eq!((graph.state, graph.follower), (GraphState::Absent, None));
+    site.ok(&format!("link {} --policy table", early.id()), "").await;
+    assert_read_from_graph(&site, &early, Policy::Table).await;
+}
+
+/// The executors of node-0 never answer.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_executors_fail_gives_its_run_up_and_takes_no_other() {
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let arguments = ["-c", "exec sleep 60"].map(Into::into).to_vec();
+    let silent = Launcher::Process { program: "/bin/sh".into(), arguments };
+    NodeTask::with_executors(cluster.node_settings(0).unwrap(), silent);
+    let site = Site::around(cluster, 1).await;
+    let mut run = GrowingRun::begin(&site).await;
+    let first = run.grow_to(1).await;
+    let owners = async || {
+        let followers = site.client.followers().await.unwrap();
+        Vec::from_iter(followers.into_iter().map(|follower| follower.node))
+    };
+    eventually("it is sick", async || site.log().contains(r#""is_sick":true"#)).await;
+    eventually("it lets go", async || owners().await == [None]).await;
+
+    let second = GrowingRun::of(&site, "second", run.lengths).await.grow_to(2).await;
+    eventually("it is announced", async || owners().await.len() == 2).await;
+    // Longer than any node hesitates.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(owners().await, [None, None]);
+    NodeTask::start(site.cluster.node_settings(1).unwrap());
+    let site = Site::around(site.cluster, 2).await;
+    for length in [first, second] {
+        let is_linked = async || graph_of(&site.client, &length).await.state == GraphState::Linked;
+        eventually("the sound node links it", is_linked).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_graph_that_goes_no_further_loses_what_has_expired() {
+    let limits = Limits {
+        link_as_recorded: Vec::new(),
+        kept_past_seconds: Some(4),
+        // Only what lies before a snapshot of the names can go, and this makes segments enough for one.
+        epoch_instructions: Some(INSTRUCTIONS / 700),
+        ..Limits::default()
+    };
+    let site = Site::with_settings(1, |node| (node.cores, node.limits) = (1, limits.clone())).await;
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    let mut run = GrowingRun::begin_keeping(&site, Some(INSTRUCTIONS / 2)).await;
+    let asked = run.grow_until(|span| span.end.0 >= INSTRUCTIONS / 2).await;
+    eventually("queries have earned a link", async || {
+        ask(&site, &asked, Policy::Data).await;
+        follower(&site, Policy::Data).await.is_some()
+    })
+    .await;
+    await_linked(&site, &asked, Policy::Data).await;
+    let graph = async || follower(&site, Policy::Data).await.unwrap();
+    eventually("its follower has left", async || graph().await.node.is_none()).await;
+    let before = graph().await.stored_bytes.0;
+
+    run.grow_until(|span| span.start.0 >= INSTRUCTIONS / 5 * 2).await;
+    eventually("the graph has lost its start", async || graph().await.linked_from.0 > 0).await;
+    let stored = async || derived_objects(&store).await.iter().map(|it| it.size).sum::<u64>();
+    eventually("the store has too", async || stored().await < before).await;
+    assert_eq!(graph().await.linked_until.0, asked.span().end.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_of_one_core_follows_many_quiet_runs() {
+    const RUNS: usize = 20;
+    let site = Site::with_settings(1, |settings| settings.cores = 1).await;
+    let first = GrowingRun::begin(&site).await.lengths.swap_remove(0);
+    for number in 0..RUNS {
+        GrowingRun::of(&site, &format!("replica-{number}"), Vec::new())
+            .await
+            .save(first.clone())
+            .await;
+    }
+    let are_followed = async || metric(&site, "contrail_followers").await == Some(RUNS as f64);
+    eventually("each run has a follower", are_followed).await;
 }

@@ -19,6 +19,7 @@ const INSTRUCTIONS: u64 = 20_000_000;
 /// How a query was answered.
 struct Method {
     is_linked: bool,
+    coordinator: String,
     attempts: u32,
     /// The names of those in its trace.
     tasks: Vec<String>,
@@ -62,9 +63,10 @@ async fn graphs_are_made_read_mended_and_removed() {
             let linked = ask(&site, id, query, "", &expected).await;
             let cold = ask(&site, id, query, " --cold", &expected).await;
             assert!(!cold.is_linked);
-            linked.is_linked && linked.tasks.iter().all(|task| !cold.tasks.contains(task))
+            let are_apart = linked.tasks.iter().all(|task| !cold.tasks.contains(task));
+            (linked.is_linked && are_apart, linked.coordinator)
         };
-        site.holds_but_for_outages("the graph spares all tasks of a cold query", are_apart).await;
+        site.holds_but_for_an_outage("the graph spares all tasks of a cold query", are_apart).await;
     }
 
     // Behind a query.
@@ -72,8 +74,11 @@ async fn graphs_are_made_read_mended_and_removed() {
     let table_answer = oracle(&recording, &table).await;
     ask(&site, id, &table, "", &table_answer).await.assert_no_graph_at_first();
     await_graph(&site, id, Policy::Table).await;
-    let is_linked = async || ask(&site, id, &table, "", &table_answer).await.is_linked;
-    site.holds_but_for_outages("the new graph answers", is_linked).await;
+    let is_linked = async || {
+        let method = ask(&site, id, &table, "", &table_answer).await;
+        (method.is_linked, method.coordinator)
+    };
+    site.holds_but_for_an_outage("the new graph answers", is_linked).await;
 
     let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
     a_damaged_graph_costs_only_time(&site, &store, id, &wide, &wide_answer).await;
@@ -161,7 +166,12 @@ async fn ask(site: &Site, id: RecordingId, query: &Query, options: &str, expecte
         slices.map(|slice| slice["name"].to_string()).collect::<Vec<_>>()
     };
     eventually("the trace shows tasks", async || !tasks().await.is_empty()).await;
-    Method { is_linked, attempts: status.attempts, tasks: tasks().await }
+    Method {
+        is_linked,
+        attempts: status.attempts,
+        coordinator: status.coordinator,
+        tasks: tasks().await,
+    }
 }
 
 async fn await_graph(site: &Site, id: RecordingId, policy: Policy) {

@@ -4,6 +4,7 @@
 //! then answer `unavailable`, which tells a client to ask again. [`Client`] does so, and these helpers
 //! do the same for requests that a test makes without it.
 
+use std::collections::HashMap;
 use std::io::Write;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -23,7 +24,7 @@ static TASKS_LOG: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 
 struct TasksLogWriter;
 
-/// How often the nodes have logged that they must do without etcd, the store or a follower.
+/// How often a node has logged that it must do without etcd or the store.
 struct OutageCounts {
     begun: usize,
     ended: usize,
@@ -121,27 +122,38 @@ impl Site {
         String::from_utf8_lossy(&log).into()
     }
 
-    /// For what a node rightly gives up in an outage, such as answering from a graph. `holds` may be
-    /// false only if the nodes have logged an outage meanwhile, and is then asked again.
-    pub(crate) async fn holds_but_for_outages(&self, what: &str, holds: impl AsyncFn() -> bool) {
-        eventually(what, async || {
-            let (before, does_hold) = (self.outages(), holds().await);
-            assert!(does_hold || self.outages().begun > before.ended, "it is not so that {what}");
-            does_hold
-        })
-        .await;
+    /// For what a node rightly gives up in an outage, such as answering from a graph. `holds` also names the node that
+    /// has answered. It may be false once, if that node has logged an outage meanwhile.
+    pub(crate) async fn holds_but_for_an_outage(
+        &self,
+        what: &str,
+        holds: impl AsyncFn() -> (bool, String),
+    ) {
+        let nodes = (0..).map(|index| format!("node-{index}"));
+        let before = HashMap::<_, _>::from_iter(
+            nodes.map_while(|node| self.outages_of(&node).map(|outages| (node, outages))),
+        );
+        let (false, node) = holds().await else { return };
+        let outages = || self.outages_of(&node).unwrap();
+        assert!(outages().begun > before[&node].ended, "it is not so that {what}");
+        eventually("the outage is over", async || outages().ended >= outages().begun).await;
+        assert!(holds().await.0, "even after an outage, it is not so that {what}");
     }
 
-    fn outages(&self) -> OutageCounts {
-        let log = self.log();
+    /// Since its last start. Nodes that are tasks share one log, and so their counts.
+    fn outages_of(&self, node: &str) -> Option<OutageCounts> {
+        let own = std::fs::read(self.cluster.status(node).ok()?.log).unwrap_or_default();
+        let own = String::from_utf8_lossy(&own);
+        let log = String::from_utf8_lossy(&TASKS_LOG.lock().unwrap()).into_owned()
+            + own.rsplit("supervisor: Starting\n").next().unwrap_or_default();
         let count = |is_present: bool| {
             let changes = ["NoStore", "LostEtcd"].map(|condition| {
                 log.matches(&format!(r#""condition":"{condition}","is_present":{is_present}"#))
                     .count()
             });
-            changes.iter().sum::<usize>() + log.matches("waits no longer for the follower").count()
+            changes.iter().sum()
         };
-        OutageCounts { begun: count(true), ended: count(false) }
+        Some(OutageCounts { begun: count(true), ended: count(false) })
     }
 }
 

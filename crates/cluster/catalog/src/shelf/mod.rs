@@ -26,7 +26,8 @@ use crate::Catalog;
 use crate::state::lengths_key;
 
 const LINEAGES_MAX: u64 = 4096;
-const LINEAGE_KEPT_FOR: Duration = Duration::from_secs(600);
+/// A length passes to the run of its copy when its first claim loses it.
+const LINEAGE_KEPT_FOR: Duration = Duration::from_secs(10);
 const DELETION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 /// Planning holds a recording for less than this.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -60,7 +61,7 @@ impl Shelf {
         Shelf {
             source: Source::new(catalog, chunks, cores),
             ledger: Ledger::new(memory_bytes, part_bytes, reserve),
-            lineages: lineages.time_to_idle(LINEAGE_KEPT_FOR).build(),
+            lineages: lineages.time_to_live(LINEAGE_KEPT_FOR).build(),
             limits_bytes,
             user: 0,
         }
@@ -77,9 +78,18 @@ impl Shelf {
         Shelf { user, ..self.clone() }
     }
 
-    /// See [`Catalog::lineage`]. One that is out of date, or missing because etcd is, costs only time.
-    pub async fn lineage(&self, id: RecordingId) -> Option<Lineage> {
-        self.lineages.try_get_with(id, self.source.catalog.lineage(id)).await.ok()?
+    /// See [`Catalog::lineage`]. It may be out of date, and so is good for finding shared work, but not for saying
+    /// which run has the recording now. One that has been deleted, and is kept for its queries, belongs to no run.
+    pub async fn lineage(&self, id: RecordingId) -> Result<Option<Lineage>, Arc<crate::Error>> {
+        match self.lineages.try_get_with(id, self.source.catalog.lineage(id)).await {
+            Err(error) if matches!(*error, crate::Error::UnknownRecording(_)) => Ok(None),
+            outcome => outcome,
+        }
+    }
+
+    /// For whoever has just read it from the catalog.
+    pub async fn note_lineage(&self, id: RecordingId, lineage: Option<Lineage>) {
+        self.lineages.insert(id, lineage).await;
     }
 
     /// Fails as [`Error::NoRoom`] if the user's share stays full. A recording that is kept may open
@@ -182,7 +192,6 @@ impl Shelf {
         for (id, found) in ids.iter().zip(contrail_etcd::reads(&response)) {
             if found.is_empty() {
                 deleted.insert(id);
-                self.lineages.invalidate(id).await;
             }
         }
         self.ledger.close(|id| deleted.contains(&id));

@@ -1,7 +1,9 @@
 //! Fresh lengths come and go, and take nothing with them that another length needs.
 
+use std::time::Duration;
+
 use contrail_catalog::{FRESH_LENGTHS_MAX, Role, pin};
-use contrail_etcd::Txn;
+use contrail_etcd::{Lease, Txn};
 
 use crate::fixture::{Fixture, Sample};
 use crate::service::Service;
@@ -82,6 +84,21 @@ async fn a_fresh_length_stays_if_it_is_asked_about_or_queried_or_acknowledged() 
     for length in lengths {
         length.assert_whole(catalog).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_length_stays_for_as_long_as_the_lease_of_its_followers_pin() {
+    let Fixture { catalog, etcd, .. } = &Fixture::start().await;
+    let mut service = Service::start(catalog).await;
+    let followed = send_fresh(&mut service).await;
+    let lease = Lease::hold(etcd, Duration::from_secs(3600)).await.unwrap();
+    catalog.pin_fresh(followed.id, &lease).await.unwrap();
+    serve(&mut service, INTERVALS).await;
+    followed.assert_whole(catalog).await;
+
+    etcd.revoke(lease.id()).await.unwrap();
+    catalog.clean(u32::MAX).await.unwrap();
+    assert!(!followed.is_listed(catalog).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

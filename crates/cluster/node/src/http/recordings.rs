@@ -302,7 +302,8 @@ async fn delete_recording(
 ) -> Result<StatusCode, ApiError> {
     let (token, user) = (caller.0.clone(), user(caller));
     let recording = parse("recording ID", &id)?;
-    let lineage = node.storage.shelf.lineage(recording).await;
+    let lineage =
+        node.storage.catalog.lineage_in(target.claim, recording).await.map_err(refusal)?;
     let mut outcome = node.storage.catalog.delete(recording, target, &user).await;
     // The caller may have read that query's answer to its end while it was still being stored.
     if let Err(contrail_catalog::Error::InUse { query, .. }) = &outcome
@@ -326,7 +327,7 @@ async fn delete_recording(
     tracing::info!(recording = id, user = user.name, "deleted a recording");
     if let Some(lineage) = lineage {
         // If that fails, a later cleaning does it.
-        tokio::spawn(async move { node.streams.forget_claim(target.claim, lineage).await });
+        tokio::spawn(async move { node.streams.forget_run(lineage).await });
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -13,8 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::stored::unavailable;
 
-/// The least that etcd grants with its default election timeout.
-pub(super) const LEASE_LIFE: Duration = Duration::from_secs(2);
+pub(super) const LEASE_LIFE: Duration = Lease::LIFE_MIN;
 /// One lease is kept ready for this long after each use, to spare the next query a write's wait.
 const SPARE_KEPT_FOR: Duration = Duration::from_secs(60);
 

@@ -10,6 +10,7 @@ use contrail_recording::RecordingId;
 use tokio::time::sleep;
 
 use super::Queries;
+use super::work::explain;
 use crate::stored::unavailable;
 
 /// A planner sees for itself when a worker dies. This is how soon it can use one that has joined.
@@ -24,7 +25,7 @@ impl Queries {
         recording: RecordingId,
         policy: Policy,
     ) -> Result<bool, ApiError> {
-        let preference = self.parts.engine.preference(recording, policy).await;
+        let preference = self.parts.engine.preference(recording, policy).await.map_err(explain)?;
         let Turnout { usable, largest } = self.canvass(preference, Instant::now()).await?;
         Ok(usable >= largest.min(self.parts.limits.cores_per_query.into()))
     }
@@ -35,8 +36,10 @@ impl Queries {
         recording: RecordingId,
         policy: Policy,
     ) -> Result<(), ApiError> {
-        let (preference, now) =
-            (self.parts.engine.preference(recording, policy).await, Instant::now());
+        let (preference, now) = (
+            self.parts.engine.preference(recording, policy).await.map_err(explain)?,
+            Instant::now(),
+        );
         self.canvass(preference, now.checked_sub(LIST_RECALLED_FOR).unwrap_or(now)).await.map(drop)
     }
 

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::follower::{Ending, Follower};
+use super::ownership::Ownership;
 use crate::Node;
 use crate::health::HealthCondition;
 
@@ -21,8 +22,6 @@ const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(250);
 const LOOK_INTERVAL_PER_PLACE: Duration = Duration::from_millis(40);
 /// A node waits for half of this if it has a follower for each core, and never for all of it.
 const HESITATION_MAX: Duration = Duration::from_secs(4);
-/// Most followers of quiet runs are idle.
-const FOLLOWERS_PER_CORE_MAX: usize = 16;
 /// A node whose follower has failed leaves the stream to others for this long.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(3);
 
@@ -31,7 +30,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(3);
 pub(crate) struct Followers(Mutex<HashSet<StreamId>>);
 
 impl Followers {
-    /// Never returns. Dropping it ends the followers, whose lease then runs out.
+    /// Never returns. Dropping it ends the followers, whose leases then run out.
     pub(crate) async fn run(&self, node: &Arc<Node>) {
         let (mut running, mut orphaned_since) = (JoinSet::new(), HashMap::new());
         loop {
@@ -40,7 +39,7 @@ impl Followers {
             while let Some(ended) = running.try_join_next() {
                 ended.expect("a follower does not panic");
             }
-            if !node.health.has(&[HealthCondition::NoStore])
+            if is_fit_to_follow(node)
                 && let Err(error) = self.adopt(node, &mut running, &mut orphaned_since).await
             {
                 tracing::debug!(%error, "cannot look for runs to follow");
@@ -50,6 +49,10 @@ impl Followers {
 
     pub(crate) fn count(&self) -> usize {
         self.0.lock().unwrap().len()
+    }
+
+    pub(super) fn per_core(&self, node: &Node) -> f64 {
+        self.count() as f64 / f64::from(node.roster.me().view.cores.max(1))
     }
 
     /// At most one, so that the orphans of a lost node go to several.
@@ -64,19 +67,16 @@ impl Followers {
         orphans.retain(|id| !self.0.lock().unwrap().contains(id));
         let since = |id| (id, orphaned_since.get(&id).copied().unwrap_or_else(Instant::now));
         *orphaned_since = orphans.into_iter().map(since).collect();
-        let load = self.count() as f64 / f64::from(me.cores.max(1));
+        let load = self.per_core(node);
         let hesitation = HESITATION_MAX.mul_f64(load / (load + 1.0));
         let due = orphaned_since.iter().filter(|(_, since)| since.elapsed() >= hesitation);
-        for &id in due.map(|(id, _)| id).filter(|_| load < FOLLOWERS_PER_CORE_MAX as f64) {
-            let lease = ledger.lease().await?;
-            if ledger.adopt(id, &me.name, &lease).await? {
+        for &id in due.map(|(id, _)| id) {
+            if let Some(mut ownership) = Ownership::take(ledger, id, &me.name).await? {
                 self.0.lock().unwrap().insert(id);
                 let node = node.clone();
                 running.spawn(async move {
-                    let ending = Follower::run(&node, id, &lease).await;
-                    while node.streams.ledger.let_go(id, &lease).await.is_err() {
-                        sleep(LOOK_INTERVAL_MIN).await;
-                    }
+                    let ending = Follower::run(&node, &mut ownership).await;
+                    ownership.release(&node.streams.ledger).await;
                     if ending == Ending::Failed {
                         sleep(PAUSE_AFTER_FAILURE).await;
                     }
@@ -87,4 +87,10 @@ impl Followers {
         }
         Ok(())
     }
+}
+
+/// A follower's job never leaves its node, so no other worker can make up for what is wrong here.
+pub(super) fn is_fit_to_follow(node: &Node) -> bool {
+    !node.health.has(&[HealthCondition::NoStore, HealthCondition::SlowerThanPeers])
+        && !node.engine.is_sick()
 }

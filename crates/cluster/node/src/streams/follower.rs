@@ -1,32 +1,39 @@
 //! One node's following of one run: it tells the engine how far the run has come, publishes the tips, and deletes
 //! what no query can read any more.
+//!
+//! A follower ends when another has changed the stream's record. So it writes that only when it has something to show,
+//! or nothing left to do: rivals that end each other then still make progress.
 
-use std::collections::VecDeque;
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use contrail_catalog::{Entry, UploadId};
-use contrail_engine::{Failure, Goal, Halt, Stream, StreamId};
+use contrail_engine::{Advance, Failure, Goal, Halt, Stream, StreamId};
 use contrail_etcd::Lease;
 use contrail_machine::Span;
-use contrail_recording::Ending as RunEnding;
+use contrail_recording::{Ending as RunEnding, RecordingId};
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 
-use super::ledger::{Record, Snapshot, Stop};
+use super::adoption::is_fit_to_follow;
+use super::ledger::Snapshot;
+use super::lengths::span_of;
+use super::needless::{self, Needless};
+use super::ownership::Ownership;
+use super::record::{Record, Stop};
+use super::{HOLD_LIFE, StreamRegistry};
 use crate::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_INTERVAL_WHILE_ASKED: Duration = Duration::from_millis(50);
-/// A node lists itself as a reader only after it has begun to read, so needless objects stay at least this long.
-const NEEDLESS_KEPT_FOR: Duration = Duration::from_secs(10);
+/// More followers than this look more seldom while nobody asks, so that together they cost etcd no more.
+const FOLLOWERS_PER_CORE: f64 = 16.0;
 /// A run that has not grown for this long needs no follower. Its next one must first list the graph's objects.
 const QUIET_AFTER: Duration = Duration::from_secs(300);
+/// A follower that has been behind for this long has its node compared with the others.
+const BEHIND_MAX: Duration = Duration::from_secs(2);
 /// After so many failures in a row, or in a store that is full, the stream pauses for this long.
 const FAILURES_MAX: u32 = 4;
 const PAUSE: Duration = Duration::from_secs(600);
-/// A follower has this long for its first tip, even if it loses its lease. Where all nodes keep losing theirs, each
-/// would otherwise give up before it had published anything.
-const FIRST_TIP_AWAITED: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Ending {
@@ -39,29 +46,33 @@ pub(super) enum Ending {
 pub(super) struct Follower<'a> {
     node: &'a Node,
     id: StreamId,
+    ownership: &'a mut Ownership,
     /// As this follower has found or written it. Any other change ends the follower.
     record: Record,
     revision: i64,
+    written_at: Instant,
+    /// As of the last look.
+    seen: Snapshot,
+    newest: Newest,
     goal: Goal,
     grown_at: Instant,
-    /// `None` once it has moved the tip.
-    began_at: Option<Instant>,
-    /// The oldest first.
-    needless: VecDeque<Needless>,
-    deleting: Option<AbortOnDropHandle<()>>,
+    caught_up_at: Instant,
+    needless: Needless,
+    pins: HashMap<RecordingId, Lease>,
 }
 
-/// What the records before `revision` needed, and later ones do not.
-struct Needless {
-    revision: i64,
-    since: Instant,
-    names: Vec<String>,
+/// The newest length of a stream's claim.
+struct Newest {
+    entry: Entry,
+    /// False if the claim has gone on as another run.
+    is_of_run: bool,
 }
 
 impl<'a> Follower<'a> {
-    pub(super) async fn run(node: &'a Node, id: StreamId, lease: &Lease) -> Ending {
+    pub(super) async fn run(node: &'a Node, ownership: &'a mut Ownership) -> Ending {
+        let id = ownership.id;
         let follow = async {
-            let Some((mut follower, mut stream)) = Follower::begin(node, id).await? else {
+            let Some((mut follower, mut stream)) = Follower::begin(node, ownership).await? else {
                 return anyhow::Ok(Ending::Left);
             };
             tracing::info!(stream = %id, from = follower.record.tip.span().end.0, "following a run");
@@ -70,6 +81,7 @@ impl<'a> Follower<'a> {
                     POLL_INTERVAL_WHILE_ASKED
                 } else {
                     POLL_INTERVAL
+                        .mul_f64((node.followers.per_core(node) / FOLLOWERS_PER_CORE).max(1.0))
                 };
                 let is_own = tokio::select! {
                     outcome = stream.advanced() => match outcome {
@@ -78,8 +90,8 @@ impl<'a> Follower<'a> {
                     },
                     () = sleep(pause) => true,
                 };
-                // Without etcd the work goes on, since its lease may well outlast the silence.
-                if !is_own || follower.look(&stream, lease).await.is_ok_and(|goes_on| !goes_on) {
+                // Without etcd the work goes on.
+                if !is_own || follower.look(&stream).await.is_ok_and(|goes_on| !goes_on) {
                     return Ok(Ending::Left);
                 }
             }
@@ -91,52 +103,78 @@ impl<'a> Follower<'a> {
     }
 
     /// `None` if there is nothing to follow.
-    async fn begin(node: &'a Node, id: StreamId) -> anyhow::Result<Option<(Follower<'a>, Stream)>> {
-        let (registry, seen) = (&node.streams, node.streams.ledger.snapshot(id).await?);
+    async fn begin(
+        node: &'a Node,
+        ownership: &'a mut Ownership,
+    ) -> anyhow::Result<Option<(Follower<'a>, Stream)>> {
+        let (registry, id) = (&node.streams, ownership.id);
+        let seen = registry.ledger.snapshot(id).await?;
         let record = seen.record.value.clone();
         anyhow::ensure!(
             !record.as_ref().is_some_and(Record::is_of_later_format),
             "a newer node must"
         );
-        let record = record.filter(|record| record.is_of_this_format() && record.can_grow());
-        let entry = match &record {
-            Some(record) => newest_length(node, id, record.claim).await?,
+        let record = record.filter(Record::is_of_this_format);
+        let newest = match &record {
+            Some(record) => Newest::read(registry, id, record.claim, None).await?,
             None => None,
         };
-        let Some((record, entry)) = record.zip(entry) else {
+        let has_work = |(record, newest): &(Record, Newest)| {
+            record.tip.root().is_some() || (record.can_grow() && newest.is_of_run)
+        };
+        let Some((record, newest)) = record.zip(newest).filter(has_work) else {
             registry.ledger.retire(id, &seen).await?;
             return Ok(None);
         };
-        let goal = goal_for(node, id, &entry, &seen);
-        node.queries.find_workers(entry.length.id, id.policy).await?;
-        let stream = node.engine.for_user(&entry.label.owner).stream(id, record.tip.clone(), goal);
-        let (revision, grown_at, needless) =
-            (seen.record.revision, Instant::now(), VecDeque::new());
-        let (began_at, deleting) = (Some(grown_at), None);
-        Ok(Some((
-            Follower { node, id, record, revision, goal, grown_at, began_at, needless, deleting },
-            stream,
-        )))
+        let goal = goal_for(&newest, &record, &seen, registry.followed.contains(&id.policy));
+        node.queries.find_workers(newest.entry.length.id, id.policy).await?;
+        let engine = node.engine.for_user(&newest.entry.label.owner);
+        let (stream, now) = (engine.stream(id, record.tip.clone(), goal), Instant::now());
+        let follower = Follower {
+            node,
+            id,
+            ownership,
+            record,
+            revision: seen.record.revision,
+            written_at: now,
+            seen,
+            newest,
+            goal,
+            grown_at: now,
+            caught_up_at: now,
+            needless: Needless::default(),
+            pins: HashMap::new(),
+        };
+        Ok(Some((follower, stream)))
     }
 
     /// False if the record has been changed by another.
     async fn publish(&mut self, stream: &mut Stream) -> bool {
-        let advance = stream.take_advance().await;
-        let has_moved = advance.tip.span().end > self.record.tip.span().end;
-        let failures = if has_moved { 0 } else { self.record.failures };
-        let (tip, stored_bytes) = (advance.tip, advance.stored_bytes);
-        if !self
-            .replace(Record { tip, stored_bytes, failures, stop: None, ..self.record.successor() })
-            .await
-        {
-            return false;
+        let Advance { tip, stored_bytes, needless } = stream.take_advance().await;
+        if tip != self.record.tip {
+            let has_moved = tip.span().end > self.record.tip.span().end;
+            let mut record = Record { tip, stored_bytes, ..self.record.successor() };
+            if has_moved {
+                (record.failures, record.stop) = (0, None);
+            }
+            if !self.replace_and_delete(record).await {
+                return false;
+            }
         }
-        self.began_at.take_if(|_| has_moved);
-        if !advance.needless.is_empty() {
-            let (revision, since) = (self.revision, Instant::now());
-            self.needless.push_back(Needless { revision, since, names: advance.needless });
-        }
+        self.needless.add(self.revision, needless);
         true
+    }
+
+    /// The write fences the deletion. It ends any rival, whose unpublished objects may be among the needless ones, and
+    /// tells readers of the older roots that what they miss is no damage.
+    async fn replace_and_delete(&mut self, mut record: Record) -> bool {
+        let due = self.needless.due(self.seen.oldest_read);
+        record.deleted_before = due.unwrap_or(record.deleted_before);
+        let is_replaced = self.replace(record).await;
+        if let Some(revision) = due.filter(|_| is_replaced) {
+            self.needless.delete_before(revision, self.node.engine.clone(), self.id);
+        }
+        is_replaced
     }
 
     /// Waits until etcd has said whether the write has taken effect.
@@ -144,7 +182,8 @@ impl<'a> Follower<'a> {
         loop {
             match self.node.streams.ledger.replace(self.id, self.revision, &record).await {
                 Ok(Some(revision)) => {
-                    (self.record, self.revision) = (record, revision);
+                    (self.record, self.revision, self.written_at) =
+                        (record, revision, Instant::now());
                     return true;
                 }
                 Ok(None) => return false,
@@ -154,57 +193,84 @@ impl<'a> Follower<'a> {
     }
 
     /// Takes in what others have done. False if this follower is to end.
-    async fn look(&mut self, stream: &Stream, lease: &Lease) -> anyhow::Result<bool> {
-        let (node, id, ledger) = (self.node, self.id, &self.node.streams.ledger);
-        let (seen, entry) =
-            tokio::join!(ledger.snapshot(id), newest_length(node, id, self.record.claim));
-        let (seen, entry) = (seen?, entry?);
-        let is_own = seen.owner.as_ref().is_some_and(|(_, owner)| *owner == lease.id());
-        let is_new = self.began_at.is_some_and(|at| at.elapsed() < FIRST_TIP_AWAITED);
-        let may_go_on = is_own || (is_new && !stream.is_at_rest());
-        if seen.record.revision != self.revision || !may_go_on {
+    async fn look(&mut self, stream: &Stream) -> anyhow::Result<bool> {
+        let (registry, id) = (&self.node.streams, self.id);
+        let newest = Newest::read(registry, id, self.record.claim, Some(&self.newest));
+        let (seen, newest) = tokio::join!(registry.ledger.snapshot(id), newest);
+        self.seen = seen?;
+        if self.seen.record.revision != self.revision || self.seen.backlog.revision == 0 {
             return Ok(false);
         }
-        let before = self.goal;
-        self.goal = match entry {
-            Some(entry) => goal_for(node, id, &entry, &seen),
-            None => Goal { is_last: true, ..self.goal },
-        };
-        if self.goal.span.end > before.span.end {
-            self.grown_at = Instant::now();
+        let Some(newest) = newest? else { return Ok(false) };
+        self.aim(stream, newest);
+        if is_fit_to_follow(self.node) {
+            self.ownership.regain(&registry.ledger, &self.seen).await?;
+        } else if self.seen.owner.is_some() && !self.ownership.holds(&self.seen) {
+            return Ok(false);
+        } else {
+            // It goes on until another node has come, since all may be as badly off.
+            self.ownership.release(&registry.ledger).await;
         }
-        stream.aim(self.goal);
-        self.delete_needless(seen.oldest_read);
-        let is_finished = (self.goal.is_last || self.grown_at.elapsed() >= QUIET_AFTER)
-            && stream.is_at_rest()
-            && self.needless.is_empty()
-            && self.deleting.is_none();
-        Ok(!is_finished || !ledger.retire(id, &seen).await?)
+        self.pin_lengths(stream).await?;
+        if stream.is_at_rest() { self.rest().await } else { Ok(true) }
     }
 
-    /// What cannot be deleted now is found by the next follower.
-    fn delete_needless(&mut self, oldest_read: Option<i64>) {
-        self.deleting.take_if(|deleting| deleting.is_finished());
-        let is_unread = |needless: &mut Needless| {
-            needless.since.elapsed() >= NEEDLESS_KEPT_FOR
-                && oldest_read.is_none_or(|oldest| oldest >= needless.revision)
+    fn aim(&mut self, stream: &Stream, newest: Newest) {
+        let is_followed = self.node.streams.followed.contains(&self.id.policy);
+        let goal = match newest.is_of_run {
+            true => goal_for(&newest, &self.record, &self.seen, is_followed),
+            // What is under way must not go on in a length of another run.
+            false => Goal { is_last: true, kept_from: newest.entry.kept_from, ..self.goal },
         };
-        if self.deleting.is_some() {
-            return;
+        if goal.span.end > self.goal.span.end {
+            self.grown_at = Instant::now();
         }
-        let unread = std::iter::from_fn(|| self.needless.pop_front_if(is_unread));
-        let names = Vec::from_iter(unread.flat_map(|needless| needless.names));
-        let (engine, id) = (self.node.engine.clone(), self.id);
-        self.deleting = (!names.is_empty()).then(|| {
-            AbortOnDropHandle::new(tokio::spawn(async move {
-                if let Err(error) = engine.delete_from_stream(id, &names).await {
-                    tracing::info!(stream = %id, %error, "cannot delete what a graph no longer needs");
-                }
-            }))
-        });
+        if goal.span.end <= self.record.tip.span().end {
+            self.caught_up_at = Instant::now();
+        } else if self.caught_up_at.elapsed() > BEHIND_MAX {
+            self.node.health.note_use();
+        }
+        (self.goal, self.newest) = (goal, newest);
+        stream.aim(goal);
+    }
+
+    /// The newest length needs no pin, so a follower that keeps up writes none.
+    async fn pin_lengths(&mut self, stream: &Stream) -> anyhow::Result<()> {
+        let (registry, mut in_use) = (&self.node.streams, stream.lengths_in_use());
+        in_use.remove(&self.newest.entry.length.id);
+        self.pins.retain(|length, lease| !lease.has_expired() && in_use.remove(length));
+        for length in in_use {
+            let lease = Lease::hold(&registry.ledger.etcd, HOLD_LIFE).await?;
+            registry.catalog.pin_fresh(length, &lease).await?;
+            self.pins.insert(length, lease);
+        }
+        Ok(())
+    }
+
+    /// Deletes what no further tip has come to delete, and retires a stream that is finished. False as for
+    /// [`Follower::look`].
+    async fn rest(&mut self) -> anyhow::Result<bool> {
+        let is_finished = (self.goal.is_last || self.grown_at.elapsed() >= QUIET_AFTER)
+            && self.needless.is_empty();
+        let has_overdue = self.written_at.elapsed() >= needless::KEPT_FOR
+            && self.needless.due(self.seen.oldest_read).is_some();
+        let kept_from = self.goal.kept_from;
+        if has_overdue || (is_finished && self.record.kept_from < kept_from) {
+            return Ok(self
+                .replace_and_delete(Record { kept_from, ..self.record.successor() })
+                .await);
+        }
+        Ok(!is_finished || !self.node.streams.ledger.retire(self.id, &self.seen).await?)
     }
 
     async fn halt(&mut self, halt: Halt) -> anyhow::Result<Ending> {
+        if !self.record.can_grow() {
+            tracing::info!(stream = %self.id, ?halt, "cannot tidy a stopped graph now");
+            self.node.streams.ledger.retire(self.id, &self.seen).await?;
+            return Ok(Ending::Failed);
+        }
+        // The fault may be this node's, and a write would end its successor.
+        anyhow::ensure!(is_fit_to_follow(self.node), "this node is unwell: {halt:?}");
         let mut record = self.record.successor();
         match halt {
             Halt::Verdict(verdict) => {
@@ -243,39 +309,42 @@ impl<'a> Follower<'a> {
     }
 }
 
-/// `None` if the claim has gone on as another run. The stream is removed if the claim has been deleted.
-async fn newest_length(
-    node: &Node,
-    id: StreamId,
-    claim: UploadId,
-) -> anyhow::Result<Option<Entry>> {
-    let Some(entry) = node.storage.catalog.entry(claim).await? else {
-        return node.streams.remove(id).await.map(|()| None);
-    };
-    let lineage = match node.storage.shelf.lineage(entry.length.id).await {
-        Some(lineage) => Some(lineage),
-        // The shelf does not tell a failure from a length of no run.
-        None => node.storage.catalog.lineage(entry.length.id).await?,
-    };
-    Ok(lineage.is_some_and(|lineage| lineage.run == id.run).then_some(entry))
+impl Newest {
+    /// `None` if the claim has been deleted, and the stream is then removed.
+    async fn read(
+        registry: &StreamRegistry,
+        id: StreamId,
+        claim: UploadId,
+        last: Option<&Newest>,
+    ) -> anyhow::Result<Option<Newest>> {
+        let Some(entry) = registry.catalog.entry(claim).await? else {
+            return registry.remove(id).await.map(|()| None);
+        };
+        let is_of_run = match last.filter(|last| last.entry.length.id == entry.length.id) {
+            Some(last) => last.is_of_run,
+            None => registry.run_of(&entry).await? == Some(id.run),
+        };
+        Ok(Some(Newest { entry, is_of_run }))
+    }
 }
 
-fn goal_for(
-    node: &Node,
-    id: StreamId,
-    Entry { length, kept_from, .. }: &Entry,
-    seen: &Snapshot,
-) -> Goal {
-    let (start, newest) = (length.facts.start.instructions, length.facts.instructions);
-    let is_followed = node.streams.followed.contains(&id.policy);
-    let asked = seen.backlog.value.as_ref().map_or(start, |backlog| backlog.end());
-    let instructions = Span { start, end: newest }.len().max(1) as f64;
+/// A graph that is to go no further is only tidied, which replays nothing.
+fn goal_for(newest: &Newest, record: &Record, seen: &Snapshot, is_followed: bool) -> Goal {
+    let (Entry { length, kept_from, .. }, saved) = (&newest.entry, span_of(&newest.entry));
+    let asked = seen.backlog.value.as_ref().map_or(saved.start, |backlog| backlog.end());
+    let (wanted, linked) = (if is_followed { saved.end } else { asked }, record.tip.span().end);
+    let can_grow = record.can_grow() && newest.is_of_run;
+    let span = match can_grow && wanted > linked {
+        true => Span { end: wanted.clamp(saved.start, saved.end), ..saved },
+        false => Span { start: saved.start.min(linked), end: linked },
+    };
+    let instructions = saved.len().max(1) as f64;
     let run_time =
         length.times.map(|(first, last)| Duration::from_nanos(last.saturating_sub(first)));
-    let is_live = is_followed && length.facts.end == RunEnding::CutShort;
+    let is_live = can_grow && is_followed && length.facts.end == RunEnding::CutShort;
     Goal {
         length: length.id.0,
-        span: Span { start, end: if is_followed { newest } else { asked.clamp(start, newest) } },
+        span,
         kept_from: *kept_from,
         recorded_bytes_per_instruction: length.stored_bytes as f64 / instructions,
         seconds_per_instruction: run_time.filter(|_| is_live).unwrap_or_default().as_secs_f64()

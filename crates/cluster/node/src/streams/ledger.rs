@@ -1,84 +1,33 @@
 //! What etcd has of streams. Each key ends with `RUN/POLICY`, and none grows with the run.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Weak};
-use std::time::Duration;
 
-use contrail_catalog::{Entry, STREAM_RECORDS, UploadId};
-use contrail_engine::{GRAPH_FORMAT_VERSION, GRAPH_RULES_VERSION, StreamId, Tip};
+use contrail_catalog::{Entry, STREAM_RECORDS};
+use contrail_engine::{StreamId, StreamView};
 use contrail_etcd::{
     Compare, CompareOp, Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, Txn, TxnOp, reads,
 };
 use contrail_machine::InstructionCount;
 use contrail_peers::PeerId;
 use contrail_query::Policy;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
 
-use super::contended;
+use super::record::{Backlog, Record, Save};
 use crate::queries::unix_milliseconds;
 
 /// A [`Backlog`], for as long as the stream needs a follower.
 const BACKLOGS: &str = "/contrail/streams/backlogs/";
-/// The name of the follower's node, under a lease. It only keeps others from repeating the work.
+/// The name of the follower's node, under a lease of that follower's own. It only keeps others from repeating the work.
 const OWNERS: &str = "/contrail/streams/owners/";
-/// And then `/NODE`: the revision of the oldest record whose root that node's queries read, under a lease.
+/// And then `/NODE/LEASE`: the revision of the oldest record whose root that node's queries read, under that lease.
 const READERS: &str = "/contrail/streams/readers/";
-/// The least that etcd grants with its default election timeout.
-const LEASE_LIFE: Duration = Duration::from_secs(2);
 const KEYS_PER_PAGE: i64 = 2000;
-const SAVES_LISTED_MAX: usize = 16;
 const ATTEMPTS_MAX: usize = 8;
-/// A graph that is damaged again within this long is likely to be so once more, so linking then pauses for as long.
-const RESTART_PAUSE: Duration = Duration::from_secs(1800);
 
 #[derive(Debug)]
 pub(super) struct Ledger {
-    etcd: Etcd,
-    /// For all of this node's keys. An idle node has none.
-    lease: Mutex<Weak<Lease>>,
-}
-
-/// Replacing it is what publishes a tip.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Record {
-    /// The graph goes with this claim.
-    pub(super) claim: UploadId,
-    pub(super) format: u16,
-    pub(super) rules: u64,
-    pub(super) tip: Tip,
-    pub(super) stored_bytes: u64,
-    /// How often the run has been linked anew, and when damage last caused that.
-    pub(super) generation: u32,
-    pub(super) restarted_unix_milliseconds: u64,
-    /// How many followers in a row have failed without moving the tip.
-    pub(super) failures: u32,
-    pub(super) stop: Option<Stop>,
-    /// A random number, by which a writer knows its own write.
-    pub(super) mark: u64,
-}
-
-/// Why the stream goes no further.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Stop {
-    pub(super) reason: String,
-    /// `None` if it lasts until the graph is deleted.
-    pub(super) until_unix_milliseconds: Option<u64>,
-}
-
-/// What has been announced.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Backlog {
-    /// Some of the lengths that were not linked at the last announcement, with the first and the last. Never empty.
-    pub(super) saves: Vec<Save>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Save {
-    pub(super) end: InstructionCount,
-    /// It is only shown.
-    pub(super) unix_milliseconds: u64,
+    pub(super) etcd: Etcd,
 }
 
 /// A key's value, and when it was last changed. That is 0 if there is no such key.
@@ -94,26 +43,22 @@ pub(super) struct Seen<T> {
 pub(super) struct Snapshot {
     pub(super) record: Seen<Record>,
     pub(super) backlog: Seen<Backlog>,
-    /// The follower's node and its lease.
-    pub(super) owner: Option<(String, LeaseId)>,
+    pub(super) owner: Option<Owner>,
     /// `None` if no node has queries about the run.
     pub(super) oldest_read: Option<i64>,
 }
 
+#[derive(Debug)]
+pub(super) struct Owner {
+    pub(super) node: String,
+    pub(super) lease: LeaseId,
+    /// At which it has taken the stream.
+    pub(super) revision: i64,
+}
+
 impl Ledger {
     pub(super) fn new(etcd: Etcd) -> Ledger {
-        Ledger { etcd, lease: Mutex::default() }
-    }
-
-    pub(super) async fn lease(&self) -> Result<Arc<Lease>, Error> {
-        let mut shared = self.lease.lock().await;
-        if let Some(lease) = shared.upgrade().filter(|lease| lease.confirmed_within(4 * LEASE_LIFE))
-        {
-            return Ok(lease);
-        }
-        let lease = Arc::new(Lease::hold(&self.etcd, LEASE_LIFE).await?);
-        *shared = Arc::downgrade(&lease);
-        Ok(lease)
+        Ledger { etcd }
     }
 
     pub(super) async fn record(&self, id: StreamId) -> Result<Seen<Record>, Error> {
@@ -158,7 +103,10 @@ impl Ledger {
             let mut linked = InstructionCount(0);
             match record.value {
                 Some(record) if record.is_of_later_format() || !record.can_grow() => return Ok(()),
-                Some(record) if record.is_of_this_format() => linked = record.tip.span().end,
+                // Version 0.2.0 could give a run the claim of another that began alike.
+                Some(record) if record.is_of_this_format() && record.claim == entry.folder => {
+                    linked = record.tip.span().end;
+                }
                 _ => {
                     conditions.push(unchanged(STREAM_RECORDS, id, record.revision));
                     changes.push(put(STREAM_RECORDS, id, &Record::new(entry.folder)));
@@ -174,6 +122,14 @@ impl Ledger {
             }
         }
         Err(contended())
+    }
+
+    /// Asks for a follower that only tidies the graph, unless the stream has changed since the snapshot.
+    pub(super) async fn request_tidying(&self, id: StreamId, seen: &Snapshot) -> Result<(), Error> {
+        let conditions =
+            [unchanged(BACKLOGS, id, 0), unchanged(STREAM_RECORDS, id, seen.record.revision)];
+        let request = put(BACKLOGS, id, &Backlog::default());
+        self.etcd.txn(Txn::new().when(conditions).and_then([request])).await.map(drop)
     }
 
     /// Returns the new revision, or `None` if the record has changed since `revision`. After an error, the very
@@ -196,16 +152,23 @@ impl Ledger {
         Ok(found.value.filter(|found| found.mark == record.mark).map(|_| found.revision))
     }
 
-    /// Has a damaged graph made anew, by the stream's next follower.
-    pub(super) async fn discard(&self, id: StreamId, generation: u32) -> Result<(), Error> {
+    /// For a view whose root cannot be read. Has the graph made anew by the stream's next follower, unless that has
+    /// been done, or the root is so old that it need not be whole. Returns the record as it is then.
+    pub(super) async fn discard_if_damaged(
+        &self,
+        id: StreamId,
+        view: &StreamView,
+    ) -> Result<Seen<Record>, Error> {
         for _ in 0..ATTEMPTS_MAX {
-            let Seen { value, revision } = self.record(id).await?;
-            let Some(record) = value.filter(|it| it.generation == generation) else {
-                return Ok(());
+            let seen = self.record(id).await?;
+            // A record from a backup may speak of revisions that this etcd has yet to reach.
+            let is_damaged = |record: &&Record| {
+                record.generation == view.generation
+                    && view.revision >= record.deleted_before.min(seen.revision)
             };
-            if self.replace(id, revision, &record.restarted()).await?.is_some() {
+            let Some(record) = seen.value.as_ref().filter(is_damaged) else { return Ok(seen) };
+            if self.replace(id, seen.revision, &record.restarted()).await?.is_some() {
                 tracing::warn!(stream = %id, "discarded a damaged graph");
-                return Ok(());
             }
         }
         Err(contended())
@@ -236,29 +199,23 @@ impl Ledger {
             .collect())
     }
 
-    /// False if another node has it, or it needs no follower any more.
+    /// False if the stream needs no follower any more, or has an owner who has come after `revision`.
     pub(super) async fn adopt(
         &self,
         id: StreamId,
         node: &str,
         lease: &Lease,
+        revision: i64,
     ) -> Result<bool, Error> {
         let is_wanted = Compare::version(key(BACKLOGS, id), CompareOp::Greater, 0);
+        let is_free = Compare::mod_revision(key(OWNERS, id), CompareOp::Less, revision + 1);
         let adopt = Txn::new()
-            .when([is_wanted, unchanged(OWNERS, id, 0)])
+            .when([is_wanted, is_free])
             .and_then([TxnOp::put(key(OWNERS, id), encode(&node), lease.attach())])
             .or_else([TxnOp::get(key(OWNERS, id), None)]);
         let response = self.etcd.txn(adopt).await?;
         let is_own = |owner: &KeyValue| owner.lease() == lease.id().0;
         Ok(response.succeeded() || reads(&response).iter().flatten().any(is_own))
-    }
-
-    /// Leaves the stream to another node, if this one has it.
-    pub(super) async fn let_go(&self, id: StreamId, lease: &Lease) -> Result<(), Error> {
-        let owner = self.etcd.get(&key(OWNERS, id)).await?;
-        let Some(own) = owner.filter(|owner| owner.lease() == lease.id().0) else { return Ok(()) };
-        let delete = Txn::new().when([unchanged(OWNERS, id, own.mod_revision())]);
-        self.etcd.txn(delete.and_then([TxnOp::delete(key(OWNERS, id), None)])).await.map(drop)
     }
 
     /// Says that the stream needs no follower. False if something has been announced or changed since the snapshot.
@@ -271,18 +228,16 @@ impl Ledger {
         Ok(self.etcd.txn(Txn::new().when(conditions).and_then(deletes)).await?.succeeded())
     }
 
-    /// With no `reading`, the node has no more queries about the run.
+    /// The key goes with the lease, which must serve nothing else.
     pub(super) async fn set_reader(
         &self,
         id: StreamId,
         node: PeerId,
-        reading: Option<(i64, &Lease)>,
+        lease: &Lease,
+        revision: i64,
     ) -> Result<(), Error> {
-        let key = format!("{READERS}{id}/{node}");
-        let change = match reading {
-            Some((revision, lease)) => TxnOp::put(key, encode(&revision), lease.attach()),
-            None => TxnOp::delete(key, None),
-        };
+        let key = format!("{READERS}{id}/{node}/{:x}", lease.id().0);
+        let change = TxnOp::put(key, encode(&revision), lease.attach());
         self.etcd.txn(Txn::new().and_then([change])).await.map(drop)
     }
 }
@@ -292,93 +247,12 @@ impl Snapshot {
         Snapshot {
             record: Seen::decode(record),
             backlog: Seen::decode(backlog),
-            owner: owner.map(|it| (it.json().unwrap_or_default(), LeaseId(it.lease()))),
+            owner: owner.map(|it| Owner {
+                node: it.json().unwrap_or_default(),
+                lease: LeaseId(it.lease()),
+                revision: it.mod_revision(),
+            }),
             oldest_read: readers.iter().map(|reader| reader.json().unwrap_or(0)).min(),
-        }
-    }
-}
-
-impl Record {
-    fn new(claim: UploadId) -> Record {
-        Record {
-            claim,
-            format: GRAPH_FORMAT_VERSION,
-            rules: GRAPH_RULES_VERSION,
-            tip: Tip::default(),
-            stored_bytes: 0,
-            generation: 0,
-            restarted_unix_milliseconds: 0,
-            failures: 0,
-            stop: None,
-            mark: rand::random(),
-        }
-    }
-
-    /// A copy to change and to write in its place.
-    pub(super) fn successor(&self) -> Record {
-        Record { mark: rand::random(), ..self.clone() }
-    }
-
-    /// With no graph.
-    pub(super) fn emptied(&self) -> Record {
-        Record {
-            generation: self.generation.wrapping_add(1),
-            restarted_unix_milliseconds: self.restarted_unix_milliseconds,
-            ..Record::new(self.claim)
-        }
-    }
-
-    /// The same, for a graph that is damaged.
-    pub(super) fn restarted(&self) -> Record {
-        let now = unix_milliseconds();
-        let is_again =
-            now.abs_diff(self.restarted_unix_milliseconds) < RESTART_PAUSE.as_millis() as u64;
-        let stop = Stop::pause(
-            "its graph keeps being damaged, or evicted from a full store",
-            RESTART_PAUSE,
-        );
-        Record {
-            restarted_unix_milliseconds: now,
-            stop: is_again.then_some(stop),
-            ..self.emptied()
-        }
-    }
-
-    pub(super) fn is_of_this_format(&self) -> bool {
-        (self.format, self.rules) == (GRAPH_FORMAT_VERSION, GRAPH_RULES_VERSION)
-    }
-
-    /// During an upgrade, the older nodes leave such a stream alone.
-    pub(super) fn is_of_later_format(&self) -> bool {
-        self.format > GRAPH_FORMAT_VERSION
-    }
-
-    pub(super) fn can_grow(&self) -> bool {
-        let is_over =
-            |stop: &Stop| stop.until_unix_milliseconds.is_some_and(|it| it <= unix_milliseconds());
-        self.stop.as_ref().is_none_or(is_over)
-    }
-}
-
-impl Stop {
-    pub(super) fn pause(reason: impl ToString, length: Duration) -> Stop {
-        let until = unix_milliseconds() + length.as_millis() as u64;
-        Stop { reason: reason.to_string(), until_unix_milliseconds: Some(until) }
-    }
-}
-
-impl Backlog {
-    pub(super) fn end(&self) -> InstructionCount {
-        self.saves.last().map_or(InstructionCount(0), |save| save.end)
-    }
-
-    fn add(&mut self, save: Save, linked: InstructionCount) {
-        self.saves.retain(|earlier| earlier.end > linked);
-        if self.saves.len() >= SAVES_LISTED_MAX {
-            self.saves = self.saves.iter().copied().step_by(2).collect();
-        }
-        if save.end > self.end() {
-            self.saves.push(save);
         }
     }
 }
@@ -390,6 +264,10 @@ impl<T: DeserializeOwned> Seen<T> {
             revision: found.map_or(0, KeyValue::mod_revision),
         }
     }
+}
+
+fn contended() -> Error {
+    Error::Unavailable("a stream's keys keep changing".into())
 }
 
 fn key(prefix: &str, id: StreamId) -> String {
@@ -412,17 +290,4 @@ fn put(prefix: &str, id: StreamId, value: &impl Serialize) -> TxnOp {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("it has only plain fields")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_stream_pauses_if_it_is_damaged_twice_but_not_if_it_is_overtaken() {
-        let record = Record::new("0".repeat(32).parse().unwrap());
-        let damaged_once = record.emptied().emptied().restarted().emptied();
-        assert!(damaged_once.can_grow());
-        assert!(!damaged_once.restarted().can_grow());
-    }
 }

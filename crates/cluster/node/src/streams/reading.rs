@@ -7,15 +7,16 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use contrail_engine::{StreamId, StreamView, Streams};
+use contrail_engine::{Failure, StreamId, StreamView, Streams};
 use contrail_etcd::{Error, Lease};
 use contrail_machine::InstructionCount;
 use contrail_recording::RecordingId;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::StreamRegistry;
-use super::ledger::{Record, Seen};
+use super::ledger::Seen;
+use super::record::Record;
+use super::{HOLD_LIFE, StreamRegistry};
 
 /// The queries of an incident come within this long of one another.
 const READING_LASTS: Duration = Duration::from_secs(60);
@@ -23,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL_WHILE_AWAITED: Duration = Duration::from_millis(25);
 /// A reader's key is written at most this often, unless it has lost its lease.
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(3);
+/// While the tip stands still, a query asks this often whether its length is still to be linked.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// A tip that stands still for this long is not waited for. A successor publishes in less.
 const STANDSTILL_MAX: Duration = Duration::from_secs(30);
 /// However it moves. A follower that keeps being set back must not hold a query for ever.
@@ -43,9 +46,9 @@ struct Reading {
 
 /// What this node has told etcd about one stream.
 struct Registration {
-    lease: Arc<Lease>,
-    revision: i64,
-    at: Instant,
+    lease: Lease,
+    /// The revision, and when it was written.
+    written: Option<(i64, Instant)>,
 }
 
 /// The engine's way to the registry.
@@ -53,63 +56,66 @@ pub(crate) struct StreamReader(pub(crate) Arc<StreamRegistry>);
 
 #[async_trait::async_trait]
 impl Streams for StreamReader {
-    async fn view(&self, id: StreamId, end: InstructionCount) -> Option<StreamView> {
+    async fn view(
+        &self,
+        id: StreamId,
+        end: InstructionCount,
+    ) -> Result<Option<StreamView>, Failure> {
         let known = self.0.readings.touch(id).map(|reading| reading.newest.borrow().clone());
         let revision = known.as_ref().map(|seen| seen.revision);
-        let seen = match known.filter(|seen| linked_until(seen) >= end) {
-            Some(seen) => seen,
-            None => {
-                let seen = self.0.ledger.record(id).await.ok()?;
-                if seen.value.is_none() && !self.0.followed.contains(&id.policy) {
-                    return None;
+        let seen = match known {
+            Some(known) if linked_until(&known) >= end => known,
+            _ => match self.0.ledger.record(id).await {
+                Ok(seen) if seen.value.is_none() && !self.0.followed.contains(&id.policy) => {
+                    return Ok(None);
                 }
-                let reading = self.0.reading(id, &seen);
-                reading.update(seen, revision);
-                reading.newest.borrow().clone()
-            }
+                Ok(seen) => {
+                    let reading = self.0.reading(id, &seen);
+                    reading.update(seen, revision);
+                    reading.newest.borrow().clone()
+                }
+                Err(error) => known.ok_or_else(|| unavailable(error))?,
+            },
         };
         let record = seen.value.as_ref();
-        Some(StreamView {
+        Ok(Some(StreamView {
             root: record.filter(|it| it.is_of_this_format()).and_then(|it| it.tip.root().cloned()),
             generation: record.map_or(0, |record| record.generation),
+            revision: seen.revision,
             can_grow: can_grow(&seen),
             hold: seen,
-        })
+        }))
     }
 
     async fn await_tip(&self, id: StreamId, length: RecordingId, end: InstructionCount) {
         let Some(reading) = self.0.readings.touch(id) else { return };
         let mut records = reading.newest.subscribe();
         reading.has_waiter.notify_one();
-        let (began_at, mut announced) = (Instant::now(), None);
-        loop {
-            let seen = records.borrow_and_update().clone();
-            if linked_until(&seen) >= end || !can_grow(&seen) {
+        let (began_at, mut moved_at, mut is_announced) = (Instant::now(), Instant::now(), false);
+        while moved_at.elapsed() < STANDSTILL_MAX && began_at.elapsed() < WAIT_MAX {
+            let is_settled = |seen: &Seen<Record>| linked_until(seen) >= end || !can_grow(seen);
+            if is_settled(&records.borrow_and_update()) {
                 return;
             }
-            // A stream that begins again, or is deleted, has forgotten what was announced.
-            let generation = Some(seen.value.as_ref().map(|record| record.generation));
-            if announced != generation {
-                match self.0.announce(length, id.policy).await {
-                    Ok(true) => announced = generation,
+            if !is_announced {
+                match self.0.announce_end(length, id).await {
+                    Ok(true) => is_announced = true,
                     Ok(false) => return,
-                    Err(error) => {
-                        return tracing::info!(%error, "cannot ask for a length to be linked");
-                    }
+                    Err(error) => tracing::info!(%error, "cannot ask for a length to be linked"),
                 }
             }
-            drop(seen);
-            let deadline = (Instant::now() + STANDSTILL_MAX).min(began_at + WAIT_MAX);
-            if timeout_at(deadline, records.changed()).await.is_err() {
-                return tracing::info!(stream = %id, "a query waits no longer for the follower");
+            match timeout(ANNOUNCEMENT_INTERVAL, records.changed()).await {
+                Ok(_) => moved_at = Instant::now(),
+                Err(_) => is_announced = false,
             }
         }
+        tracing::info!(stream = %id, "a query waits no longer for the follower");
     }
 
-    async fn discard(&self, id: StreamId, generation: u32) {
-        if let Err(error) = self.0.ledger.discard(id, generation).await {
-            tracing::warn!(stream = %id, %error, "cannot discard a damaged graph");
-        }
+    async fn report_unreadable(&self, id: StreamId, view: &StreamView) -> Result<(), Failure> {
+        let seen = self.0.ledger.discard_if_damaged(id, view).await.map_err(unavailable)?;
+        self.0.reading(id, &seen).update(seen, Some(view.revision));
+        Ok(())
     }
 }
 
@@ -164,7 +170,6 @@ impl StreamRegistry {
                 reading.update(seen, Some(revision));
             }
         }
-        _ = self.ledger.set_reader(id, self.me, None).await;
     }
 
     async fn register(
@@ -173,14 +178,19 @@ impl StreamRegistry {
         revision: i64,
         registration: &mut Option<Registration>,
     ) -> Result<(), Error> {
-        let lease = self.ledger.lease().await?;
-        let is_current = registration.as_ref().is_some_and(|last| {
-            last.lease.id() == lease.id()
-                && (last.revision == revision || last.at.elapsed() < REGISTRATION_INTERVAL)
-        });
-        if !is_current {
-            self.ledger.set_reader(id, self.me, Some((revision, &lease))).await?;
-            *registration = Some(Registration { lease, revision, at: Instant::now() });
+        registration.take_if(|last| last.lease.has_expired());
+        let Registration { lease, written } = match registration {
+            Some(registration) => registration,
+            None => {
+                let lease = Lease::hold(&self.ledger.etcd, HOLD_LIFE).await?;
+                registration.insert(Registration { lease, written: None })
+            }
+        };
+        if written
+            .is_none_or(|(last, at)| last != revision && at.elapsed() >= REGISTRATION_INTERVAL)
+        {
+            self.ledger.set_reader(id, self.me, lease, revision).await?;
+            *written = Some((revision, Instant::now()));
         }
         Ok(())
     }
@@ -207,6 +217,10 @@ impl Reading {
         let held = earlier.iter().filter_map(Weak::upgrade).map(|seen| seen.revision);
         held.fold(self.newest.borrow().revision, i64::min)
     }
+}
+
+fn unavailable(error: Error) -> Failure {
+    Failure::Unavailable(error.to_string())
 }
 
 fn linked_until(seen: &Seen<Record>) -> InstructionCount {

@@ -11,7 +11,9 @@ use contrail_query::Policy;
 use contrail_recording::RecordingId;
 
 use super::StreamRegistry;
-use super::ledger::{Backlog, Snapshot};
+use super::ledger::Snapshot;
+use super::lengths::Coverage;
+use super::record::Backlog;
 use crate::queries::unix_milliseconds;
 
 /// The stream of one length's run.
@@ -34,16 +36,21 @@ impl StreamRegistry {
         Ok(followers.filter(|it| shown.insert((it.claim.clone(), it.policy.clone()))).collect())
     }
 
+    /// `None` if no stream has all of the length, or can come to.
     pub(crate) async fn status(
         &self,
         length: RecordingId,
         policy: Policy,
     ) -> anyhow::Result<Option<StreamStatus>> {
-        let Some(id) = self.stream_of(length, policy).await else { return Ok(None) };
-        let seen = self.ledger.snapshot(id).await?;
-        let Some(follower) = describe(id, &seen) else { return Ok(None) };
-        let end = self.catalog.describe(length).await?.length.facts.instructions;
-        let has_length = follower.linked_until.0 >= end.0;
+        let Some(length) = self.locate(length, policy).await? else { return Ok(None) };
+        let seen = self.ledger.snapshot(length.stream).await?;
+        let Some(follower) = describe(length.stream, &seen) else { return Ok(None) };
+        let has_length = match self.coverage(&length, seen.record.value.as_ref()).await? {
+            Coverage::Linked => true,
+            Coverage::Whole => false,
+            Coverage::End | Coverage::Nothing => return Ok(None),
+        };
+        let end = length.entry.length.facts.instructions;
         let is_announced = seen.backlog.value.is_some_and(|backlog| backlog.end() >= end);
         let is_coming = is_announced || self.followed.contains(&policy);
         let is_linking = !has_length && is_coming && follower.stopped.is_none();
@@ -71,7 +78,7 @@ fn describe(id: StreamId, seen: &Snapshot) -> Option<Follower> {
         linked_until: end.0.into(),
         lag_seconds: lag as f64 / 1000.0,
         stored_bytes: record.stored_bytes.into(),
-        node: seen.owner.as_ref().map(|(node, _)| node.clone()),
+        node: seen.owner.as_ref().map(|owner| owner.node.clone()),
         stopped: stopped.map(|stop| stop.reason.clone()),
     })
 }

@@ -154,6 +154,8 @@ impl Course {
         let (goal, end) = (&self.goal, self.published_until());
         if end < goal.span.start {
             return Err(Halt::Overtaken);
+        } else if goal.is_last && end >= goal.span.end {
+            return Ok(());
         }
         let (budget, recorded_since) = (self.settings.budget, |start| goal.recorded_since(start));
         let lag = goal.run_time_of(goal.span.end.0.saturating_sub(end.0));

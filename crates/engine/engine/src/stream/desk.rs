@@ -31,8 +31,12 @@ pub(super) struct State {
     pub(super) course: Course,
     /// The follower's job, if there is one.
     pub(super) shift: Option<QueryId>,
+    /// The length that this job names.
+    pub(super) first_length: RecordingId,
     /// The one that the task was last told to log.
     pub(super) length: RecordingId,
+    /// One for each job that prepares ahead, in order.
+    pub(super) lengths_ahead: Vec<RecordingId>,
     /// What the last task's reservation has grown to. One with less could not have the same executor.
     pub(super) memory_bytes: u64,
     pub(super) sweep: Sweep,

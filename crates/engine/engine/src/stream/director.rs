@@ -114,7 +114,10 @@ impl Director {
             }
             Some(outcome) = preparing => match outcome? {
                 Some(stretch) => self.with_course(|course| course.note_stretch(stretch)),
-                None => drop(self.preparing.remove(0)),
+                None => {
+                    drop(self.preparing.remove(0));
+                    lock(&desk.state).lengths_ahead.remove(0);
+                }
             },
             Some(outcome) = self.merging.next() => {
                 let merged = outcome?;
@@ -134,7 +137,8 @@ impl Director {
             let state = &mut *lock(&desk.state);
             state.course.note_cpu_time(cpu_time.unwrap_or_default(), desk.now());
             let Some(assignment) = state.course.begin_shift(desk.now()) else { return Ok(()) };
-            state.shift = Some(query);
+            let length = RecordingId(assignment.goal.length);
+            (state.shift, state.first_length, state.length) = (Some(query), length, length);
             (assignment, state.memory_bytes)
         };
         self.following = None;
@@ -158,6 +162,7 @@ impl Director {
         let checkpoints = &self.jobs.layout(&goal).await?.checkpoints;
         let assignment = lock(&self.desk.state).course.spread(checkpoints, cores);
         if let Some(assignment) = assignment {
+            lock(&self.desk.state).lengths_ahead.push(RecordingId(assignment.goal.length));
             self.preparing.push(self.jobs.start(&assignment).await?);
         }
         Ok(())

@@ -77,7 +77,9 @@ impl Engine {
         let state = Mutex::new(State {
             course: Course::new(tip, goal, settings),
             shift: None,
+            first_length: RecordingId(goal.length),
             length: RecordingId(goal.length),
+            lengths_ahead: Vec::new(),
             memory_bytes: 0,
             sweep: Sweep::Listing,
         });
@@ -85,6 +87,11 @@ impl Engine {
         let desk = Arc::new(Desk { state, made_at: Instant::now(), wake_director, wake_owner });
         let director = self.0.runtime.spawn(Director::new(self.clone(), id, desk.clone()).run());
         Stream { engine: self.clone(), id, desk, director: AbortOnDropHandle::new(director) }
+    }
+
+    /// Whether this node's executors fail whatever they are given. A follower's job runs on no other node.
+    pub fn is_sick(&self) -> bool {
+        self.0.with_peer(|peer| peer.is_sick())
     }
 
     /// Takes the names of [`Advance::needless`].
@@ -151,6 +158,13 @@ impl Stream {
     pub fn is_at_rest(&self) -> bool {
         let State { course, sweep, .. } = &*lock(&self.desk.state);
         course.is_at_rest(self.desk.now()) && matches!(sweep, Sweep::Done)
+    }
+
+    /// The lengths that its jobs replay. The owner must keep them readable.
+    pub fn lengths_in_use(&self) -> HashSet<RecordingId> {
+        let state = lock(&self.desk.state);
+        let followed = state.shift.iter().flat_map(|_| [state.first_length, state.length]);
+        followed.chain(state.lengths_ahead.iter().copied()).collect()
     }
 
     async fn objects_of(&self, tip: &Tip) -> Result<HashSet<String>, Failure> {

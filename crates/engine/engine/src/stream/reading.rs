@@ -23,19 +23,26 @@ const AWAITED_FACTOR: u64 = 4;
 #[async_trait]
 pub trait Streams: Send + Sync {
     /// What is published. It may be a little out of date, but only if it reaches `end` all the same.
-    /// `None` if the run is not linked so, or that is not known now.
-    async fn view(&self, id: StreamId, end: InstructionCount) -> Option<StreamView>;
+    /// `None` if the run is not linked so.
+    async fn view(
+        &self,
+        id: StreamId,
+        end: InstructionCount,
+    ) -> Result<Option<StreamView>, Failure>;
     /// Has `length` linked. Returns once the tip has reached `end`, or seems not to be coming.
     async fn await_tip(&self, id: StreamId, length: RecordingId, end: InstructionCount);
-    /// Has the run linked anew, since the graph is damaged, unless that has been done since `generation`.
-    async fn discard(&self, id: StreamId, generation: u32);
+    /// For a root that cannot be read. The run is linked anew, unless its follower has replaced that root and may have
+    /// deleted its objects. Either way, later views have another root, or none.
+    async fn report_unreadable(&self, id: StreamId, view: &StreamView) -> Result<(), Failure>;
 }
 
 #[derive(Clone, Debug)]
 pub struct StreamView {
     pub root: Option<StoredRoot>,
-    /// How often the run has been linked anew.
+    /// Differs once the run has been linked anew.
     pub generation: u32,
+    /// Is greater for each later root.
+    pub revision: i64,
     /// False if its follower has given up.
     pub can_grow: bool,
     /// No object of the root is deleted while this lives.
@@ -57,11 +64,14 @@ impl Followed {
         length: &Recording,
         lineage: Option<Lineage>,
         policy: Policy,
-    ) -> Option<Followed> {
-        let id = StreamId { run: lineage?.run, policy };
-        let length =
-            Span { start: *length.checkpoints().first()?, end: length.facts().instructions };
-        Some(Followed { id, view: driver.library.streams()?.view(id, length.end).await?, length })
+    ) -> Result<Option<Followed>, Failure> {
+        let (Some(lineage), Some(streams)) = (lineage, driver.library.streams()) else {
+            return Ok(None);
+        };
+        let Some(&start) = length.checkpoints().first() else { return Ok(None) };
+        let id = StreamId { run: lineage.run, policy };
+        let length = Span { start, end: length.facts().instructions };
+        Ok(streams.view(id, length.end).await?.map(|view| Followed { id, view, length }))
     }
 
     /// Ends once the tip has all of the length that comes before `end`, or seems not to be coming.
@@ -79,20 +89,10 @@ impl Followed {
         }))
     }
 
-    /// The next view that this node takes is the newest.
-    pub(crate) async fn refresh(&self, driver: &Driver) {
-        if let Some(streams) = driver.library.streams() {
-            streams.view(self.id, InstructionCount(u64::MAX)).await;
-        }
-    }
-
-    pub(crate) fn discard(&self, driver: &Driver) {
-        let (library, id, generation) = (driver.library.clone(), self.id, self.view.generation);
-        driver.runtime.spawn(async move {
-            if let Some(streams) = library.streams() {
-                streams.discard(id, generation).await;
-            }
-        });
+    /// See [`Streams::report_unreadable`].
+    pub(crate) async fn report_unreadable(&self, driver: &Driver) -> Result<(), Failure> {
+        let streams = driver.library.streams().expect("the view has come from there");
+        streams.report_unreadable(self.id, &self.view).await
     }
 
     pub(crate) fn has_whole_length(&self) -> bool {
@@ -106,32 +106,34 @@ impl Followed {
     }
 
     /// For a query within `span`, whose own passes would have so many cores. It is [`Lookup::Coming`] if waiting
-    /// for the follower should be quicker than those.
-    pub(crate) async fn look_up(&self, driver: &Driver, span: Span, cores: u32) -> Lookup {
+    /// for the follower should be quicker than those. `None` if the graph begins too late.
+    pub(crate) async fn look_up(&self, driver: &Driver, span: Span, cores: u32) -> Option<Lookup> {
         if let Some(root) = self.root_for(span) {
-            return match driver.graphs.open_root(self.id.key(), root).await {
+            return Some(match driver.graphs.open_root(self.id.key(), root).await {
                 Ok(graph) => Lookup::Linked(graph),
                 // Planning again shows whether the root has only been replaced.
                 Err(Failure::Graph(_)) => Lookup::Coming,
                 Err(_) => Lookup::Unknown,
-            };
+            });
         }
-        match self.will_have(span) {
+        self.has_start_of(span).then(|| match self.view.can_grow {
             true if self.is_near(span, cores) => Lookup::Coming,
             true => Lookup::Absent,
             false => Lookup::Unknown,
-        }
+        })
     }
 
     /// Whether the follower should reach the end of `span` before passes over it would, on so many cores.
     pub(crate) fn is_near(&self, span: Span, cores: u32) -> bool {
         let own_share = span.len() / u64::from(cores.max(1));
         let most = AWAITED_INSTRUCTIONS_MIN.max(own_share.saturating_mul(AWAITED_FACTOR));
-        self.will_have(span) && span.end.0.saturating_sub(self.linked().end.0) <= most
+        self.view.can_grow
+            && self.has_start_of(span)
+            && span.end.0.saturating_sub(self.linked().end.0) <= most
     }
 
-    fn will_have(&self, span: Span) -> bool {
-        self.view.can_grow && self.linked().start <= span.start.max(self.length.start)
+    fn has_start_of(&self, span: Span) -> bool {
+        self.linked().start <= span.start.max(self.length.start)
     }
 
     fn linked(&self) -> Span {

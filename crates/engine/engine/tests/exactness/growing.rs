@@ -4,7 +4,11 @@ use std::{
     collections::BTreeSet,
     io,
     ops::ControlFlow,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     time::Duration,
 };
 
@@ -46,6 +50,9 @@ struct Run {
     /// `None` unless the run is linked as a stream.
     tip: watch::Sender<Option<Tip>>,
     discards: Notify,
+    /// What a reader that has lost its holds is shown, the last first.
+    stale_tips: Mutex<Vec<Tip>>,
+    is_catalog_away: AtomicBool,
 }
 
 impl Run {
@@ -82,8 +89,16 @@ impl Run {
         let (traffic, go_on) = (&mut Messages::new(messages), &mut |_| ControlFlow::Continue(()));
         let saving = Saving { retention, ..Saving::continuous(Box::new(listener)) };
         record_and_save(store, &guest.elf, traffic, &options, go_on, saving).unwrap();
-        let (graphs, tip, discards) = Default::default();
-        Run { guest, lengths: saved.try_iter().collect(), graphs, tip, discards }
+        let (graphs, tip, discards, stale_tips, is_catalog_away) = Default::default();
+        Run {
+            guest,
+            lengths: saved.try_iter().collect(),
+            graphs,
+            tip,
+            discards,
+            stale_tips,
+            is_catalog_away,
+        }
     }
 
     fn start(self: &Arc<Run>, config: Config) -> Engine {
@@ -93,6 +108,13 @@ impl Run {
 
     fn find(&self, id: RecordingId) -> &Recording {
         self.lengths.iter().find(|length| length.id() == id).unwrap()
+    }
+
+    fn check_catalog(&self) -> Result<(), Failure> {
+        match self.is_catalog_away.load(Relaxed) {
+            true => Err(Failure::Unavailable("the catalog is away".into())),
+            false => Ok(()),
+        }
     }
 
     fn last(&self) -> &Recording {
@@ -125,9 +147,14 @@ impl Run {
 
 #[async_trait]
 impl Streams for Run {
-    async fn view(&self, id: StreamId, _: InstructionCount) -> Option<StreamView> {
-        let root = self.tip.borrow().as_ref().filter(|_| id == STREAM)?.root().cloned();
-        Some(StreamView { root, generation: 0, can_grow: true, hold: Arc::new(()) })
+    async fn view(&self, id: StreamId, _: InstructionCount) -> Result<Option<StreamView>, Failure> {
+        self.check_catalog()?;
+        let view = |tip: Tip| {
+            let (root, revision) = (tip.root().cloned(), tip.span().end.0 as i64);
+            StreamView { root, generation: 0, revision, can_grow: true, hold: Arc::new(()) }
+        };
+        let stale = self.stale_tips.lock().unwrap().last().cloned();
+        Ok(stale.or(self.tip.borrow().clone()).filter(|_| id == STREAM).map(view))
     }
 
     async fn await_tip(&self, _: StreamId, _: RecordingId, end: InstructionCount) {
@@ -135,8 +162,12 @@ impl Streams for Run {
         _ = self.tip.subscribe().wait_for(has_come).await;
     }
 
-    async fn discard(&self, _: StreamId, _: u32) {
-        self.discards.notify_one();
+    async fn report_unreadable(&self, _: StreamId, _: &StreamView) -> Result<(), Failure> {
+        if self.stale_tips.lock().unwrap().pop().is_none() {
+            self.tip.send_replace(None);
+            self.discards.notify_one();
+        }
+        Ok(())
     }
 }
 
@@ -158,8 +189,8 @@ impl Library for Run {
         Ok(self.find(id).clone())
     }
 
-    async fn lineage(&self, id: RecordingId) -> Option<Lineage> {
-        Some(Lineage { run: STREAM.run, start: self.find(id).span().start })
+    async fn lineage(&self, id: RecordingId) -> Result<Option<Lineage>, Failure> {
+        Ok(Some(Lineage { run: STREAM.run, start: self.find(id).span().start }))
     }
 
     fn streams(&self) -> Option<&dyn Streams> {
@@ -358,6 +389,49 @@ async fn a_stream_that_has_lost_its_objects_is_discarded_and_costs_no_answer() {
     engine.forget_cached();
     assert!(!check(&engine, run.last(), &Query::default()).await);
     run.discards.notified().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_whose_roots_keep_being_deleted_reads_the_newest_and_discards_nothing() {
+    let run = Run::record(3);
+    let (engine, mut stale_tips) = (run.start(config(2, Some(2000))), Vec::new());
+    let lengths = &run.lengths[run.lengths.len() - 5..];
+    for length in lengths {
+        stale_tips.extend(run.tip.borrow().clone());
+        run.link_as_stream(&engine, goal(length)).await;
+    }
+    *run.stale_tips.lock().unwrap() = stale_tips;
+    assert!(check(&run.start(config(2, None)), &lengths[0], &Query::default()).await);
+    assert!(run.tip.borrow().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_does_not_replay_a_linked_run_for_a_failed_read_of_its_tip() {
+    let run = Run::record(3);
+    let engine = run.start(config(2, Some(2000)));
+    run.link_as_stream(&engine, goal(run.last())).await;
+    run.is_catalog_away.store(true, Relaxed);
+    let verdict =
+        engine.admit(QueryId(1), run.last().id(), Query::default(), Source::GraphIfLinked);
+    assert!(matches!(verdict.await, Err(Failure::Unavailable(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_follows_a_query_on_a_length_that_begins_before_its_runs_graph() {
+    let (_, run) = runs_that_lose_inputs().next().unwrap();
+    let engine = run.start(Config { scout_from_instructions: u64::MAX, ..config(2, Some(2000)) });
+    run.link_as_stream(&engine, goal(run.last())).await;
+    let mut replayed = 0;
+    for length in &run.lengths {
+        let (id, source) = (QueryId(rand::random()), Source::GraphIfLinked);
+        let mut query = engine.admit(id, length.id(), Query::default(), source).await.unwrap();
+        while query.next().await.unwrap().is_some() {}
+        if !query.is_lookup() && !query.monitor().reads_graph() {
+            assert_eq!(query.missing_graph(), Some(length.id()));
+            replayed += 1;
+        }
+    }
+    assert!(replayed > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
