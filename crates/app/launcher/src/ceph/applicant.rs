@@ -13,7 +13,7 @@ use super::map::Map;
 use super::plan::{self, Request};
 use super::tallies::{self, Noted};
 use super::view::View;
-use super::{ADMINISTRATOR, Session, Setup, pause, sidelines};
+use super::{ADMINISTRATOR, DAEMON_SOCKET, Session, Setup, pause, sidelines};
 
 #[derive(Debug)]
 pub(super) struct Applicant {
@@ -127,7 +127,9 @@ impl Applicant {
                 && !noted.has_forgotten(self.id, life.first, writes)
         });
         self.life = intact.map(|life| Life { has_applied: true, ..life });
-        let request = Request { id: self.id, intact_since: self.life.map(|life| life.first) };
+        let intact_since = self.life.map(|life| life.first);
+        let request =
+            Request { id: self.id, intact_since, is_set_aside: self.socket != DAEMON_SOCKET };
         let view = admission.step(&session, Some(request))?;
         Ok(unless_missing(&view, &plan::awaited_by(&view, request), Phase::Joining))
     }

@@ -13,7 +13,7 @@ use super::gates::{self, CLOSED, Gate, HELD_UP};
 use super::map::Map;
 use super::turns::Turn;
 use super::view::View;
-use super::{Session, pause};
+use super::{Session, pause, standstill};
 
 /// A daemon that wants to join.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +21,8 @@ pub(super) struct Request {
     pub id: i32,
     /// See [`Gate::intact_since`].
     pub intact_since: Option<u64>,
+    /// It runs beside its host's own daemon.
+    pub is_set_aside: bool,
 }
 
 /// The steps, in the order in which they are taken. Each leaves the store safe.
@@ -33,12 +35,19 @@ pub(super) struct Plan {
     mark_down: BTreeSet<i32>,
     release: BTreeSet<i32>,
     pause: Option<Pause>,
+    standstill: Option<Standstill>,
     open: Option<(i32, Gate)>,
 }
 
 #[derive(Debug, PartialEq)]
 enum Pause {
     Begin,
+    End,
+}
+
+#[derive(Debug, PartialEq)]
+enum Standstill {
+    BeginFor(i32),
     End,
 }
 
@@ -76,6 +85,10 @@ impl Plan {
             }
             None => {}
         }
+        plan.standstill = match request.filter(|it| it.is_set_aside && plan.open.is_some()) {
+            Some(request) => Some(Standstill::BeginFor(request.id)),
+            None => view.may_end_standstill.then_some(Standstill::End),
+        };
         let will_serve = !is_paused || plan.pause == Some(Pause::End);
         if will_serve && (plan.opens_for_a_suspect() || !suspects.is_empty()) {
             plan.relied_on = view.attendance.running.keys().copied().collect();
@@ -98,6 +111,7 @@ impl Plan {
         let changes = [&self.hold_up, &self.mark_down, &self.release];
         changes.iter().any(|set| !set.is_empty())
             || self.pause.is_some()
+            || self.standstill.is_some()
             || self.opens_for_a_suspect()
     }
 
@@ -123,6 +137,11 @@ impl Plan {
         match self.pause {
             Some(Pause::Begin) => pause::begin(session()?)?,
             Some(Pause::End) => pause::end(session()?, &view.map, &view.rules)?,
+            None => {}
+        }
+        match self.standstill {
+            Some(Standstill::BeginFor(id)) => standstill::begin(session()?, id)?,
+            Some(Standstill::End) => standstill::end(session()?)?,
             None => {}
         }
         if let Some((id, gate)) = self.open {
@@ -151,7 +170,7 @@ pub(super) fn awaited_by(view: &View, request: Request) -> BTreeSet<i32> {
     }
 }
 
-fn way_in(view: &View, Request { id, intact_since }: Request) -> Option<Way> {
+fn way_in(view: &View, Request { id, intact_since, .. }: Request) -> Option<Way> {
     // Where none runs, it could serve nothing, and would only add periods to account for.
     let joins_others = !view.attendance.running.is_empty() || intact_since.is_some();
     let is_suspect = view.may_be_asked_about(id, intact_since);

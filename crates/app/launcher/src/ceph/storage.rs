@@ -16,6 +16,7 @@ use super::announcements::{self, Standing};
 use super::applicant::{Applicant, Phase};
 use super::crowd::Crowd;
 use super::map::{Map, Tree};
+use super::offers::Offers;
 use super::scrubbing::Scrubbing;
 use super::searches::{Errand, Searcher};
 use super::stopped_store::StoppedStore;
@@ -25,7 +26,7 @@ use super::{
     placement, self_check, space,
 };
 use crate::process::State;
-use crate::supervisor::{Crashed, Daemon, Ended, Helper, Stopped, Supervisor};
+use crate::supervisor::{Crashed, Daemon, Ended, Stopped, Supervisor};
 
 /// A store on which the daemon crashes this often before it is ready may be damaged.
 const CRASHES_MAX: u32 = 3;
@@ -42,8 +43,6 @@ const SEARCHING: &str = "searching its disk for unfound objects";
 const SIDELINED: &str =
     "slower than its peers, or cut off from some: the store does without it until it is well";
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
-/// Stores that were set aside are offered once objects have lacked those copies for this long.
-const OFFER_PATIENCE: Duration = Duration::from_secs(8);
 
 struct Storage<'a> {
     supervisor: &'a Supervisor,
@@ -60,12 +59,10 @@ struct Started<'a> {
 
 /// The time after a start in which objects still lack copies.
 struct Filling {
-    /// Since when the stores that were set aside may have been needed.
-    needed_since: Instant,
     next_check: Instant,
     /// Whether the placement has been fitted to this daemon's weight.
     is_placed: bool,
-    set_aside: Option<Vec<(Helper, Applicant)>>,
+    offers: Offers,
 }
 
 pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
@@ -311,10 +308,7 @@ impl<'a> Storage<'a> {
     }
 
     fn is_filled(&self, filling: &mut Filling, admission: &mut Admission) -> bool {
-        for (_, applicant) in filling.set_aside.iter_mut().flatten() {
-            // A daemon on a store that is truly damaged has ended.
-            let _ = applicant.attend(self.setup, admission);
-        }
+        filling.offers.attend(self.setup, admission);
         if Instant::now() < filling.next_check {
             return false;
         }
@@ -338,23 +332,11 @@ impl<'a> Storage<'a> {
             return true;
         }
         filling.next_check = Instant::now() + FILL_CHECK_PERIOD.max(crowd.rest());
-        if let Err(error) = self.offer_while_needed(filling) {
+        let are_needed = || self.check_copies_elsewhere().is_err();
+        if let Err(error) = filling.offers.run_while(self.supervisor, self.setup, are_needed) {
             self.supervisor.note(&format!("cannot offer a store: {error:#}"));
         }
         false
-    }
-
-    /// Ceph counts a daemon on a store that was set aside like any other, and so could take a write
-    /// on two machines. So such a store runs only while the proof is gone on which it was set aside.
-    fn offer_while_needed(&self, filling: &mut Filling) -> Result<()> {
-        let set_aside = stores::set_aside(self.setup)?;
-        if set_aside.is_empty() || self.check_copies_elsewhere().is_ok() {
-            (filling.needed_since, filling.set_aside) = (Instant::now(), None);
-        } else if filling.needed_since.elapsed() > OFFER_PATIENCE && filling.set_aside.is_none() {
-            let offer = |store| stores::offer(self.supervisor, self.setup, store);
-            filling.set_aside = Some(set_aside.iter().map(offer).collect::<Result<_>>()?);
-        }
-        Ok(())
     }
 
     fn report_waiting(&self, reason: &str) {
@@ -380,10 +362,9 @@ impl Started<'_> {
 impl Filling {
     fn new() -> Filling {
         Filling {
-            needed_since: Instant::now(),
             next_check: Instant::now() + FILL_CHECK_PERIOD,
             is_placed: false,
-            set_aside: None,
+            offers: Offers::new(),
         }
     }
 }

@@ -13,7 +13,7 @@ use super::map::{Map, Rule, StorageDaemon, Tree};
 use super::outlines::Outline;
 use super::tallies::{self, Noted};
 use super::witnesses::{Attendance, Period};
-use super::{Session, pause};
+use super::{Session, pause, standstill};
 
 const PROBE_LIMIT: Duration = Duration::from_secs(1);
 /// Silence gets such a daemon marked down, so it has as long as Ceph would give it.
@@ -39,6 +39,8 @@ pub(super) struct View {
     pub false_entries: BTreeSet<i32>,
     /// See [`History::settled`].
     pub settled: u64,
+    /// See [`standstill::may_end`].
+    pub may_end_standstill: bool,
     tree: Tree,
     periods: Vec<Period>,
     first_up: BTreeMap<i32, u64>,
@@ -89,6 +91,7 @@ impl View {
         Ok(View {
             attendance: Attendance { running, accounted_for },
             settled: history.settled(),
+            may_end_standstill: standstill::may_end(session, &map, &tree)?,
             first_up: history.first_up(),
             map,
             rules,

@@ -198,3 +198,28 @@ fn new_objects_that_reached_only_disks_which_return_old_hold_nothing_up() {
     store.write(OBJECTS..OBJECTS + 2);
     store.check(0..OBJECTS + 2);
 }
+
+/// The new store is kept from filling, so the old one is needed. With the other host's, that makes three daemons.
+#[test]
+fn two_machines_take_no_write_while_a_store_runs_that_was_set_aside() {
+    let store = Store::start();
+    store.write_to_three_disks();
+    let (old, data) = (store.id_of("storage-0"), store.cluster.status("storage-0").unwrap().data);
+    store.have_copies_confirmed();
+    store.ceph("osd set", "key=norecover");
+    store.kill(&["storage-0"]);
+    std::fs::rename(data.join("store"), data.join("damaged-before-9")).unwrap();
+    store.cluster.start("storage-0").unwrap();
+    store.await_settled();
+    store.kill(&["storage-2"]);
+    eventually("the offer", || (store.map()["osds"][old]["up"] == 1).then_some(()).ok_or(()));
+
+    let url = store.bucket.put_object(Some(&store.credentials), "label").sign(SIGNATURE_LIFETIME);
+    let put = store.http.put(url).body("").timeout(Duration::from_secs(15)).send();
+    assert!(put.and_then(|it| it.error_for_status()).is_err(), "two machines took a write");
+
+    store.ceph("osd unset", "key=norecover");
+    store.cluster.start("storage-2").unwrap();
+    store.write(OBJECTS..OBJECTS + 1);
+    store.check(0..OBJECTS + 1);
+}
