@@ -374,7 +374,7 @@ pub(crate) fn bundle() -> Option<PathBuf> {
 fn check_installed(role: Role) -> Result<()> {
     let needed: &[&str] = match role {
         Role::Etcd => &["etcd"],
-        Role::Monitor => &["ceph-mon", "ceph-kvstore-tool", "monmaptool", "radosgw-admin"],
+        Role::Monitor => &["ceph-mon", "ceph-kvstore-tool", "monmaptool", "rados", "radosgw-admin"],
         Role::Storage => &["ceph-osd", "ceph-objectstore-tool", "crushtool"],
         Role::Gateway => &["radosgw"],
         Role::Node => &[],

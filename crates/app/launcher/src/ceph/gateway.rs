@@ -8,14 +8,14 @@ use reqwest::StatusCode;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
 use super::{BUCKET, GATEWAY, REGION, STORE_USER, Setup};
-use crate::cluster_file::Port;
+use crate::cluster_file::{Host, Port};
 use crate::process::{Process, State};
 use crate::supervisor::{Ended, Supervisor};
 use crate::tls;
 
 const PROBE_PERIOD: Duration = Duration::from_secs(3);
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
-const SIGNATURE_LIFETIME: Duration = Duration::from_secs(600);
+pub(super) const SIGNATURE_LIFETIME: Duration = Duration::from_secs(600);
 
 pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
     let process = &supervisor.process;
@@ -79,7 +79,10 @@ fn ask_for_bucket(process: &Process, client: &reqwest::blocking::Client) -> Resu
 }
 
 fn bucket_and_key(process: &Process) -> Result<(Bucket, Credentials)> {
-    let url = process.host().url(Port::Gateway).parse()?;
     let credentials = Credentials::new(STORE_USER, process.config.identity.store_key.reveal());
-    Ok((Bucket::new(url, UrlStyle::Path, BUCKET, REGION)?, credentials))
+    Ok((bucket_on(process.host())?, credentials))
+}
+
+pub(super) fn bucket_on(gateway: &Host) -> Result<Bucket> {
+    Ok(Bucket::new(gateway.url(Port::Gateway).parse()?, UrlStyle::Path, BUCKET, REGION)?)
 }

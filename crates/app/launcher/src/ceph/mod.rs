@@ -3,6 +3,7 @@
 mod admission;
 mod announcements;
 mod applicant;
+mod bucket;
 mod copies;
 mod crowd;
 mod cut_writes;
@@ -48,7 +49,7 @@ mod witnesses;
 use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -135,11 +136,8 @@ impl Setup {
         self.process.config.cluster.hosts_with(Role::Storage).count()
     }
 
-    /// One of Ceph's programs. Our file holds all options, so it need not ask the monitors.
     fn program(&self, name: &str) -> Command {
-        let mut command = supervisor::program(name);
-        command.arg("--conf").arg(&self.file).arg("--no-mon-config");
-        command
+        program_with(&self.file, name)
     }
 
     fn daemon(&self, name: &str) -> Command {
@@ -186,6 +184,13 @@ impl Setup {
     }
 }
 
+/// One of Ceph's programs. Our `file` holds all options, so it need not ask the monitors.
+fn program_with(file: &Path, name: &str) -> Command {
+    let mut command = supervisor::program(name);
+    command.arg("--conf").arg(file).arg("--no-mon-config");
+    command
+}
+
 pub(crate) fn generate_key() -> Secret {
     encode_key(&rand::random())
 }
@@ -223,7 +228,7 @@ pub(crate) fn accept_loss(process: &Process) -> Result<()> {
     ensure!(matches!(state, State::Waiting | State::Ready), refusal());
     let session = connect_as_operator(&Site { processes: vec![process.clone()] })?;
     if state == State::Ready {
-        let emptied = losses::make_lost_groups_anew(&session)?;
+        let emptied = losses::make_lost_groups_anew(process, &session)?;
         ensure!(!emptied.is_empty(), refusal());
         say!(
             "The placement groups {} are now empty. Upload again what they held.",

@@ -18,7 +18,7 @@ use crate::process::State;
 use crate::supervisor::{POLL, Supervisor};
 
 pub(super) const DATA_POOL: &str = "default.rgw.buckets.data";
-const INDEX_POOL: &str = "default.rgw.buckets.index";
+pub(super) const INDEX_POOL: &str = "default.rgw.buckets.index";
 /// The other pools that a gateway uses. They hold little.
 const SMALL_POOLS: [&str; 6] = [
     ".rgw.root",
@@ -31,8 +31,8 @@ const SMALL_POOLS: [&str; 6] = [
 /// What matters in these is kept in the daemons' databases, and not as objects' bytes.
 pub(super) const BOOKKEEPING_POOLS: [&str; 3] =
     [INDEX_POOL, "default.rgw.control", "default.rgw.log"];
-/// Without all of these, the gateways do not know the bucket, or what is in it.
-pub(super) const VITAL_POOLS: [&str; 3] = [".rgw.root", "default.rgw.meta", INDEX_POOL];
+/// The gateways' records of their zone, and of the user and the bucket.
+pub(super) const RECORD_POOLS: [&str; 2] = [".rgw.root", "default.rgw.meta"];
 /// How many of the data pool's placement groups each storage daemon should hold, at least. Chance
 /// deals them, and with the fewest one of 30 daemons got 1.5 times its share of reads and one none.
 const GROUPS_PER_DAEMON_MIN: usize = 24;

@@ -9,16 +9,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use serde_json::json;
 
-use super::Session;
 use super::groups::{self, Group};
 use super::keys::Folder;
 use super::map::{Map, Tree};
+use super::{ADMINISTRATOR, Session, Setup};
 
 /// The daemons whose copies have not all been read since they started.
 const UNREAD: Folder = Folder("contrail/storage/unread/");
 /// So many groups are due at a time.
-const GROUPS_AT_ONCE: usize = 16;
-const STEP_PERIOD: Duration = Duration::from_secs(2);
+const GROUPS_AT_ONCE: usize = 32;
+/// The period of a host's steps is this for each host, so that the monitors' work does not grow.
+const STEP_SPACING: Duration = Duration::from_millis(200);
 
 /// The scrubs of the groups that one daemon serves.
 #[derive(Debug)]
@@ -57,12 +58,12 @@ impl Scrubbing {
     }
 
     /// Returns whether every group has been scrubbed.
-    pub(super) fn step(&mut self, connect: impl FnOnce() -> Result<Session>) -> Result<bool> {
+    pub(super) fn step(&mut self, setup: &Setup) -> Result<bool> {
         if Instant::now() < self.next_step {
             return Ok(false);
         }
-        self.next_step = Instant::now() + STEP_PERIOD;
-        let session = connect()?;
+        self.next_step = Instant::now() + STEP_SPACING * setup.storage_hosts() as u32;
+        let session = setup.connect(ADMINISTRATOR)?;
         session.catch_up()?;
         let left = match &mut self.left {
             Some(left) => left,

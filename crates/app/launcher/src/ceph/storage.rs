@@ -278,7 +278,7 @@ impl<'a> Storage<'a> {
             if let Ok(Phase::Serving) = phase {
                 filling.take_if(|filling| self.is_filled(filling, &mut started.admission));
                 // A step that fails is taken again.
-                let is_done = |it: &mut Scrubbing| it.step(|| self.connect()).unwrap_or(false);
+                let is_done = |it: &mut Scrubbing| it.step(self.setup).unwrap_or(false);
                 scrubbing.take_if(|scrubbing| filling.is_none() && is_done(scrubbing));
                 let errands = searcher.take_errands(started.id).unwrap_or_default();
                 if !errands.is_empty() {

@@ -3,6 +3,8 @@
 //! Two of its jobs are a Ceph manager's: trimming old maps, and splitting placement groups as the
 //! store grows. Neither takes a step unless every object has all its copies, so neither adds to a recovery.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use serde::Deserialize;
 use serde_json::json;
@@ -10,13 +12,14 @@ use serde_json::json;
 use super::admission::Admission;
 use super::map::{Map, Pool};
 use super::troubles::Troubles;
-use super::{Session, Setup, history, pools, reserve, searches, tallies};
+use super::{Session, Setup, bucket, history, losses, pools, reserve, searches, tallies};
 use crate::supervisor::Supervisor;
 
 /// Trimming waits for this many new maps.
 const MAPS_BETWEEN_TRIMS: u64 = 20;
 /// One step moves the objects of at most this part of a pool's groups.
 const GROUPS_MOVED_DIVISOR: u32 = 8;
+const RECORDS_COPY_PERIOD: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub(super) struct Upkeep {
@@ -24,6 +27,7 @@ pub(super) struct Upkeep {
     trimmed_to: u64,
     admission: Admission,
     troubles: Troubles,
+    next_records_copy: Instant,
 }
 
 #[derive(Debug, Deserialize)]
@@ -37,6 +41,7 @@ impl Upkeep {
             trimmed_to: 0,
             admission: Admission::new(&supervisor.process.name),
             troubles: Troubles::new(),
+            next_records_copy: Instant::now(),
         }
     }
 
@@ -83,6 +88,12 @@ impl Upkeep {
             let request =
                 json!({ "prefix": "osd pool set", "pool": pool, "var": setting, "val": value });
             session.command(&request, "")?;
+        }
+        if Instant::now() >= self.next_records_copy
+            && !losses::are_being_mended(session)?
+            && bucket::copy_records(supervisor, setup, session)?
+        {
+            self.next_records_copy = Instant::now() + RECORDS_COPY_PERIOD;
         }
         Ok(())
     }

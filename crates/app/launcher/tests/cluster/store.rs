@@ -72,6 +72,13 @@ impl Store {
         }
     }
 
+    fn check_listed(&self, mut numbers: std::ops::Range<u64>) {
+        let url = self.bucket.list_objects_v2(Some(&self.credentials)).sign(SIGNATURE_LIFETIME);
+        let list =
+            eventually("listing", || self.http.get(url.clone()).send()?.error_for_status()?.text());
+        assert!(numbers.all(|number| list.contains(&format!("<Key>{number}</Key>"))), "{list}");
+    }
+
     fn start_and_fill(&self, names: &[&str]) {
         self.cluster.start_roles(&ROLES).unwrap();
         for name in names {

@@ -327,13 +327,7 @@ fn a_write_that_reached_only_two_disks_which_return_old_holds_nothing_up() {
     store.start_and_fill(&DISKS);
     store.check(0..OBJECTS);
     store.write(OBJECTS..2 * OBJECTS);
-    let list = store.bucket.list_objects_v2(Some(&store.credentials)).sign(SIGNATURE_LIFETIME);
-    let list =
-        eventually("listing", || store.http.get(list.clone()).send()?.error_for_status()?.text());
-    assert!(
-        (0..2 * OBJECTS).all(|number| list.contains(&format!("<Key>{number}</Key>"))),
-        "{list}"
-    );
+    store.check_listed(0..2 * OBJECTS);
 }
 
 /// The monitors still list it as up, since it was not away for long.

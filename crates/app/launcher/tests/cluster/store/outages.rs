@@ -1,6 +1,6 @@
 //! Outages that lose nothing more, and must show, and end.
 
-use contrail_launcher::State;
+use contrail_launcher::{Role, State};
 use serde_json::{Value, json};
 
 use super::joining::tell;
@@ -56,33 +56,55 @@ fn the_store_serves_after_the_monitors_have_gone_back_to_an_earlier_map() {
     store.check(0..OBJECTS);
 }
 
+impl Store {
+    /// Destroys four disks, and gives up the groups that `is_lost` chooses by their pool and number.
+    fn lose_groups(&self, is_lost: impl Fn(&str, u64) -> bool) {
+        self.start_and_fill(&DISKS);
+        self.ceph("osd set", "key=noout");
+        let survivor = self.id_of("storage-4");
+        let others = [0, 1, 2, 3].map(|index| self.id_of(DISKS[index]));
+        self.ceph("osd set-require-min-compat-client", "version=luminous");
+        for pool in self.map()["pools"].as_array().unwrap() {
+            for number in 0..pool["pg_num"].as_u64().unwrap() {
+                let daemons = match is_lost(pool["pool_name"].as_str().unwrap(), number) {
+                    true => others,
+                    false => [survivor, others[0], others[1], others[2]],
+                };
+                self.ceph(
+                    "osd pg-upmap",
+                    &format!("pgid={}.{number:x} id={}", pool["pool"], json!(daemons)),
+                );
+            }
+        }
+        eventually("all copies", || self.cluster.check_copies());
+        self.ceph("config-key exists", "key=contrail/storage/records/default.rgw.meta");
+
+        self.kill(&DISKS[..4]);
+        DISKS[..4].iter().for_each(|name| wipe(&self.cluster, name));
+        self.cluster.start_roles(&[Role::Storage]).unwrap();
+        eventually("an alarm", || self.alarm("no running daemon is sure to hold"));
+        eventually("accepting", || self.cluster.accept_loss("storage-0"));
+        self.have_copies_confirmed();
+    }
+}
+
 #[test]
 fn an_operator_can_give_up_the_groups_that_only_destroyed_disks_held() {
     let store = Store::start();
-    store.start_and_fill(&DISKS);
-    store.ceph("osd set", "key=noout");
-    let survivor = store.id_of("storage-4");
-    let others = [0, 1, 2, 3].map(|index| store.id_of(DISKS[index]));
-    // The one disk that is left has every group but the last.
-    store.ceph("osd set-require-min-compat-client", "version=luminous");
-    let mut groups = Vec::new();
-    for pool in store.map()["pools"].as_array().unwrap() {
-        let numbers = 0..pool["pg_num"].as_u64().unwrap().min(2);
-        groups.extend(numbers.map(|number| format!("{}.{number}", pool["pool"])));
-    }
-    let place = |group: &str, daemons: [usize; 4]| {
-        store.ceph("osd pg-upmap", &format!("pgid={group} id={}", json!(daemons)));
-    };
-    place(&groups.pop().unwrap(), others);
-    groups.iter().for_each(|group| place(group, [survivor, others[0], others[1], others[2]]));
-    eventually("all copies", || store.cluster.check_copies());
-
-    store.kill(&DISKS[..4]);
-    DISKS[..4].iter().for_each(|name| wipe(&store.cluster, name));
-    store.cluster.start_roles(&ROLES).unwrap();
-    eventually("an alarm", || store.alarm("no running daemon is sure to hold"));
-    eventually("accepting", || store.cluster.accept_loss("storage-0"));
-    store.have_copies_confirmed();
+    store.lose_groups(|pool, number| pool.ends_with(".data") && number == 1);
     store.write(0..OBJECTS);
     store.check(0..OBJECTS);
+}
+
+#[test]
+fn the_objects_outlast_the_buckets_own_records_and_its_index() {
+    let store = Store::start();
+    store.write(0..OBJECTS);
+    store.lose_groups(|pool, _| !pool.ends_with(".data"));
+    store.check_listed(0..OBJECTS);
+    store.kill(&["gateway-0"]);
+    store.cluster.start_roles(&ROLES).unwrap();
+    store.write(OBJECTS..2 * OBJECTS);
+    store.check(0..2 * OBJECTS);
+    store.check_listed(0..2 * OBJECTS);
 }
