@@ -38,6 +38,8 @@ pub(super) struct StorageDaemon {
     pub up_from: u64,
     /// A group that it leads takes writes only once this has reached the group's last change.
     pub up_thru: u64,
+    /// At 0, it leads a group only if no other member may.
+    pub primary_affinity: f64,
     lost_at: u64,
     /// Where its peers call it, as `IP:PORT/NONCE`.
     cluster_addr: String,

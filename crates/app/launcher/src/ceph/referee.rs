@@ -142,7 +142,7 @@ impl Referee {
         if are_all_slow || is_one_sidelined {
             suspects.clear();
         }
-        if let Some(id) = self.cuts.culprit(&session, &map)?.filter(|_| !is_one_sidelined) {
+        if let Some(id) = self.cuts.step(&session, &map)?.filter(|_| !is_one_sidelined) {
             self.take_out(&session, &map, id, "partly cut off");
         }
         self.trials.retain(|id, _| suspects.contains(id));
