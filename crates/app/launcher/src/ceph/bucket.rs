@@ -17,7 +17,7 @@ use super::{BUCKET, OPTIONS_FILE, STORE_USER, Session, Setup};
 use crate::cluster_file::Role;
 use crate::process::Process;
 use crate::site::holds_within;
-use crate::supervisor::{self, Supervisor};
+use crate::supervisor::Supervisor;
 use crate::tls;
 
 /// Among the monitors' keys, and followed by a pool's name.

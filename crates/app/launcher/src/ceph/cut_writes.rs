@@ -6,43 +6,67 @@
 //! would destroy that. So it is sent only with all of this proof:
 //!
 //! - Every daemon that may have got the write runs, and lacks it. An acknowledged write went to three
-//!   disks, of which at most two are old.
+//!   disks, of which at most two are old. In the gateways' bookkeeping, those two may also be replaced.
 //! - Ceph will go back to the newest version that any of them has. It deletes only what none has.
 //!
 //! A daemon also says that it lacks an object whose bytes it has failed to read. So its word is
 //! taken only in the pools that hold no bytes which matter. For the others, its disk is
 //! [searched](super::searches).
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
+use contrail_settings::COPIES_MIN;
 use serde_json::json;
 
-use super::Session;
-use super::map::Map;
+use super::map::{Map, Tree};
 use super::pools::BOOKKEEPING_POOLS;
 use super::searches::Inquiry;
 use super::stopped_store::Found;
 use super::unfound::{Object, Version};
+use super::{Session, history};
 
 /// Whether all unfound objects of the group are cut writes.
 pub(super) fn are_proven(map: &Map, group: &str, inquiry: &Inquiry) -> bool {
-    let takes_words =
-        map.pool_of(group).is_some_and(|pool| BOOKKEEPING_POOLS.contains(&&pool.pool_name[..]));
+    let takes_words = BOOKKEEPING_POOLS.contains(&map.pool_name_of(group));
     disks_prove_cut(inquiry) || takes_words && words_prove_cut(inquiry)
+}
+
+/// Whether the `absent` count as destroyed. One whose host runs on an empty folder may only be
+/// unmounted, so that is never assumed where it could cost an object's bytes.
+pub(super) fn may_do_without(absent: &BTreeSet<i32>, tree: &Tree, pool: &str) -> bool {
+    BOOKKEEPING_POOLS.contains(&pool)
+        && absent.len() < COPIES_MIN
+        && absent.iter().all(|&id| tree.host_of(id).is_none())
 }
 
 /// It needs that proof, from a leader that has the daemons' latest word: they must have met anew since
 /// the objects became unfound.
-pub(super) fn take_back(session: &Session, group: &str) -> Result<()> {
+pub(super) fn take_back(
+    session: &Session,
+    map: &Map,
+    group: &str,
+    inquiry: &Inquiry,
+) -> Result<()> {
+    let absent = inquiry.absent.iter().filter_map(|&id| map.daemon(id));
+    for daemon in absent.filter(|daemon| !daemon.is_declared_lost()) {
+        // Ceph reverts nothing without this. Once every group serves, none is waiting for that daemon.
+        history::settle(session)?;
+        let request =
+            json!({ "prefix": "osd lost", "id": daemon.id, "yes_i_really_mean_it": true });
+        session.command(&request, "")?;
+    }
     session
         .command_group(group, json!({ "prefix": "mark_unfound_lost", "mulcmd": "revert" }))
         .map(drop)
 }
 
 /// Whether Ceph has asked every possible holder, has given up, and has named all that it would revert.
-fn is_stuck(Inquiry { sources, unfound, absent, .. }: &Inquiry) -> bool {
+fn is_stuck(inquiry: &Inquiry) -> bool {
+    let Inquiry { sources, unfound, .. } = inquiry;
     sources.state.contains("_unfound")
         && !sources.others().is_empty()
-        && absent.is_empty()
+        && inquiry.are_all_present()
         && !unfound.objects.is_empty()
         && !unfound.more
 }
@@ -83,8 +107,10 @@ fn words_prove_cut(inquiry: &Inquiry) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use serde::Deserialize;
     use serde_json::Value;
 
+    use super::super::pools::{DATA_POOL, INDEX_POOL};
     use super::*;
 
     /// Two cut writes, if what is known has each of the `changes`' values at its place.
@@ -128,6 +154,16 @@ mod tests {
         ] {
             assert!(!is_proven_with(place, value.clone()), "{place}: {value}");
         }
+    }
+
+    #[test]
+    fn only_two_replaced_disks_are_done_without_and_only_for_the_bookkeeping() {
+        let tree =
+            Tree::deserialize(json!({ "nodes": [{ "name": "away", "children": [0] }] })).unwrap();
+        let may =
+            |absent: &[i32], pool| may_do_without(&absent.iter().copied().collect(), &tree, pool);
+        assert!(may(&[1, 2], INDEX_POOL));
+        assert!(!may(&[1, 2, 3], INDEX_POOL) && !may(&[0], INDEX_POOL) && !may(&[1], DATA_POOL));
     }
 
     #[test]

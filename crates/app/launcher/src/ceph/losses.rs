@@ -28,7 +28,7 @@ pub(super) fn make_lost_groups_anew(process: &Process, session: &Session) -> Res
     let map = Map::read(session)?;
     let lost = surely_lost(session, &map)?;
     let given_up = &lost | &GIVEN_UP.read::<String, ()>(session)?.into_keys().collect();
-    let is_in = |group: &str, pool: &str| map.pool_of(group).is_some_and(|it| it.pool_name == pool);
+    let is_in = |group: &str, pool: &str| map.pool_name_of(group) == pool;
     let is_struck = |pool: &str| given_up.iter().any(|group| is_in(group, pool));
     let mut copies = Vec::new();
     for pool in RECORD_POOLS.into_iter().filter(|pool| is_struck(pool)) {

@@ -130,8 +130,9 @@ impl Map {
         self.daemons.iter().find(|daemon| daemon.id == id)
     }
 
-    pub(super) fn pool_of(&self, group: &str) -> Option<&Pool> {
-        self.pools.iter().find(|pool| group.starts_with(&format!("{}.", pool.pool)))
+    pub(super) fn pool_name_of(&self, group: &str) -> &str {
+        let pool = self.pools.iter().find(|pool| group.starts_with(&format!("{}.", pool.pool)));
+        pool.map_or("", |pool| &pool.pool_name)
     }
 
     pub(super) fn daemons_up(&self) -> usize {

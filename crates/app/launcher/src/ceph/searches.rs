@@ -20,7 +20,7 @@ use super::map::{Map, Tree};
 use super::stopped_store::{Found, StoppedStore};
 use super::turns::Turns;
 use super::unfound::{Object, Sources, Unfound, Version};
-use super::{ADMINISTRATOR, Session, Setup, history};
+use super::{ADMINISTRATOR, Session, Setup, cut_writes, history};
 
 const ORDERS: Folder = Folder("contrail/storage/search-orders/");
 /// Each is named `GROUP/DAEMON`.
@@ -43,6 +43,8 @@ pub(super) struct Inquiry {
     pub sources: Sources,
     /// The possible holders that do not run.
     pub absent: BTreeSet<i32>,
+    /// See [`cut_writes::may_do_without`].
+    are_absent_excused: bool,
     clean_at: u64,
     findings: BTreeMap<i32, Finding>,
 }
@@ -121,7 +123,9 @@ impl Inquiry {
         let mut absent = sources.possible_holders();
         absent.retain(|&id| map.daemon(id).is_none_or(|daemon| !daemon.is_up()));
         let findings = FINDINGS.read_within(session, group)?;
-        Ok(Inquiry { unfound, sources, absent, clean_at, findings })
+        let are_absent_excused =
+            cut_writes::may_do_without(&absent, &Tree::read(session)?, map.pool_name_of(group));
+        Ok(Inquiry { unfound, sources, absent, are_absent_excused, clean_at, findings })
     }
 
     pub(super) fn order_search(&self, session: &Session, group: &str) -> Result<()> {
@@ -164,8 +168,12 @@ impl Inquiry {
         &self.sources.possible_holders() - &self.absent
     }
 
+    pub(super) fn are_all_present(&self) -> bool {
+        self.absent.is_empty() || self.are_absent_excused
+    }
+
     fn occasion(&self) -> Occasion {
-        Occasion { clean_at: self.clean_at, are_all_present: self.absent.is_empty() }
+        Occasion { clean_at: self.clean_at, are_all_present: self.are_all_present() }
     }
 
     /// From Ceph's two answers in one, with the `absent` and the `findings`.
@@ -175,6 +183,7 @@ impl Inquiry {
             unfound: Unfound::deserialize(all)?,
             sources: Sources::deserialize(all)?,
             absent: Deserialize::deserialize(&all["absent"])?,
+            are_absent_excused: false,
             clean_at: Deserialize::deserialize(&all["clean_at"])?,
             findings: Deserialize::deserialize(&all["findings"])?,
         })

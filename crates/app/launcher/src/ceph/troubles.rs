@@ -76,13 +76,17 @@ impl Troubles {
             let pursued = self.pursue(supervisor, session, map, name);
             outcome = outcome.and(pursued.map(|daemons| hopes.extend(daemons)));
         }
-        let mut advice = ADVICE.to_owned();
-        if !hopes.is_empty() {
-            advice = format!(
-                "Note that {}. {advice}",
+        let is_any_unfound = self.found.values().any(|it| *it == Trouble::Unfound);
+        let advice = if !hopes.is_empty() {
+            format!(
+                "Note that {}. {ADVICE}",
                 searches::describe_hopes(&Tree::read(session)?, &hopes)
-            );
-        }
+            )
+        } else if is_any_unfound && outcome.is_ok() {
+            format!("No running disk has them. {ADVICE}")
+        } else {
+            ADVICE.to_owned()
+        };
         let lasting = self.found.iter().filter(|(name, _)| self.looks[*name] > 1);
         supervisor.set_alarm(describe(lasting).map(|troubles| troubles + &advice));
         if is_look_due {
@@ -102,7 +106,7 @@ impl Troubles {
         let inquiry = Inquiry::open(session, map, name)?;
         if cut_writes::are_proven(map, name, &inquiry) {
             if self.searched_again.contains(name) {
-                cut_writes::take_back(session, name)?;
+                cut_writes::take_back(session, map, name, &inquiry)?;
                 supervisor.note(&format!("took back writes to {name} that were cut short"));
             }
             return Ok(BTreeSet::new());

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{Child, Command};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use contrail_launcher::Role;
 use contrail_launcher::testing::TestCluster;
@@ -13,7 +13,6 @@ use contrail_testkit::open_bug;
 use rusty_s3::S3Action;
 use serde_json::{Value, json};
 
-use super::last_copies::groups_in;
 use super::{DISKS, OBJECTS, SETTLED_KEY, SIGNATURE_LIFETIME, Store};
 use crate::disks::{Snapshot, wipe};
 use crate::eventually;
@@ -296,29 +295,10 @@ fn try_to_cut_a_write(spoil: fn(&TestCluster, &str, &Snapshot)) -> Option<Store>
 fn a_write_that_reached_only_two_disks_which_return_empty_holds_nothing_up() {
     let store = store_with_a_cut_write(|cluster, name, _| wipe(cluster, name));
     store.begin_start(&DISKS);
-    open_bug("S642", "stays unfound", || {
-        let mut unfound_since = None;
-        eventually("all copies", || {
-            let outcome = store.cluster.check_copies();
-            if format!("{outcome:?}").contains("_unfound") {
-                let waited = unfound_since.get_or_insert_with(Instant::now).elapsed();
-                assert!(waited < Duration::from_secs(45), "an object stays unfound");
-            }
-            outcome
-        });
-    });
-
-    // The cure in `docs/operators/recovery.md`.
-    store.declare_the_replaced_lost();
-    eventually("the cure", || {
-        for group in groups_in(&store.alarm("objects are unfound").unwrap_or_default()) {
-            store.give_up(group)?;
-        }
-        store.cluster.check_copies()
-    });
     store.cluster.start_roles(&[Role::Gateway]).unwrap();
     store.have_copies_confirmed();
     store.check(0..OBJECTS);
+    store.check_listed(0..OBJECTS);
 }
 
 #[test]

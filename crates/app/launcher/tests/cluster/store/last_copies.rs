@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use contrail_launcher::Role;
-use contrail_launcher::testing::Spot;
+use contrail_launcher::testing::{Spot, TestCluster};
+use contrail_testkit::open_bug;
 use rusty_s3::S3Action;
 use serde_json::json;
 
@@ -163,8 +164,7 @@ fn objects_come_back_from_a_last_holder_that_could_not_read_them_for_a_while() {
 }
 
 /// Letting Ceph write to fewer disks stands in for a power cut in the middle of each write.
-#[test]
-fn new_objects_that_reached_only_disks_which_return_old_hold_nothing_up() {
+fn store_with_cut_new_objects(spoil: fn(&TestCluster, &str, &Snapshot)) -> Store {
     let store = Store::start();
     store.ceph("osd set", "key=noout");
     store.start_and_fill(&DISKS);
@@ -190,9 +190,42 @@ fn new_objects_that_reached_only_disks_which_return_old_hold_nothing_up() {
     store.cluster.start_roles(&[Role::Storage]).unwrap();
     store.await_settled();
     store.kill(spoiled);
-    old.iter().zip(spoiled).for_each(|(disk, name)| disk.restore(&store.cluster, name));
+    old.iter().zip(spoiled).for_each(|(disk, name)| spoil(&store.cluster, name, disk));
     store.ceph("osd unset", "key=norecover");
+    store
+}
 
+#[test]
+fn new_objects_that_reached_only_disks_which_return_empty_hold_nothing_up() {
+    let store = store_with_cut_new_objects(|cluster, name, _| wipe(cluster, name));
+    store.cluster.start_roles(&ROLES).unwrap();
+    open_bug("K23", "waits for an operator", || {
+        eventually("all copies", || {
+            let alarm = store.alarm("objects are unfound");
+            assert!(
+                !alarm.is_ok_and(|it| it.contains("No running disk has them")),
+                "it waits for an operator"
+            );
+            store.cluster.check_copies()
+        });
+    });
+
+    // The cure in `docs/operators/recovery.md`.
+    store.declare_the_replaced_lost();
+    eventually("the cure", || {
+        for group in groups_in(&store.alarm("objects are unfound").unwrap_or_default()) {
+            store.give_up(group)?;
+        }
+        store.cluster.check_copies()
+    });
+    store.have_copies_confirmed();
+    store.check(0..OBJECTS);
+    store.check_listed(0..OBJECTS);
+}
+
+#[test]
+fn new_objects_that_reached_only_disks_which_return_old_hold_nothing_up() {
+    let store = store_with_cut_new_objects(|cluster, name, old| old.restore(cluster, name));
     store.cluster.start_roles(&ROLES).unwrap();
     store.have_copies_confirmed();
     store.write(OBJECTS..OBJECTS + 2);
