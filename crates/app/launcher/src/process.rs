@@ -122,6 +122,20 @@ impl Process {
         File::open(self.lock_path()).is_ok_and(|file| file.try_lock_shared().is_err())
     }
 
+    /// The supervisor holds this lock too, since the other goes if the host config's folder is replaced.
+    /// `None` if there is no folder, or its file system cannot lock one.
+    pub(crate) fn lock_data(&self) -> Result<Option<File>> {
+        let Ok(folder) = File::open(self.data()) else { return Ok(None) };
+        match folder.try_lock() {
+            Err(fs::TryLockError::WouldBlock) => anyhow::bail!(
+                "{} still runs on {}, and was started from another host config",
+                self.name,
+                self.data().display()
+            ),
+            outcome => Ok(outcome.ok().map(|()| folder)),
+        }
+    }
+
     pub(crate) fn progress(&self) -> Progress {
         let text = fs::read(self.run_folder().join("progress.json")).unwrap_or_default();
         serde_json::from_slice(&text).unwrap_or_default()

@@ -105,6 +105,7 @@ impl Supervisor {
     fn supervise(&self, contrail: &Path, guarding: Guarding) -> Ended {
         check_installed(self.process.role)?;
         create_private_folder(&self.process.data())?;
+        let _lock = self.wait_for("its data folder", || self.process.lock_data())?;
         match self.process.role {
             Role::Etcd => etcd::supervise(self, guarding),
             Role::Monitor => ceph::supervise_monitor(self, guarding),

@@ -114,6 +114,7 @@ impl<'a> Storage<'a> {
     fn choose_store(&self, crashes: u32) -> Result<(Store, Standing)> {
         let (supervisor, folder) = (self.supervisor, stores::folder(self.setup));
         while folder.exists() {
+            supervisor.wait_for("its store", || stores::check_not_in_use(&folder))?;
             let found = Store::open(&folder);
             if crashes < CRASHES_MAX
                 && let Some(store) = found

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use contrail_settings::ByteSize;
+use rustix::fs::FlockOperation;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -54,6 +56,14 @@ pub(super) struct Identity {
 /// Where the store in use is.
 pub(super) fn folder(setup: &Setup) -> PathBuf {
     setup.process.data().join(STORE_FOLDER)
+}
+
+/// A daemon crashes on a store that another program has open, and that is no damage.
+pub(super) fn check_not_in_use(folder: &Path) -> Result<()> {
+    let lock = |file| rustix::fs::fcntl_lock(file, FlockOperation::NonBlockingLockShared);
+    let is_held = matches!(fs::File::open(folder.join("fsid")).map(lock), Ok(Err(Errno::AGAIN)));
+    ensure!(!is_held, "another program has {} open", folder.display());
+    Ok(())
 }
 
 /// Makes an empty store the one in use. Any that was there is set aside, and nothing is deleted.

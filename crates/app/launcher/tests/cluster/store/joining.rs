@@ -211,6 +211,21 @@ fn a_daemon_that_joins_on_an_old_disk_without_a_start_undoes_no_write() {
     store.check(0..OBJECTS);
 }
 
+#[test]
+fn a_store_that_another_daemon_has_open_is_not_taken_for_damaged() {
+    let store = Store::start();
+    let mut stray = command_of(store.await_pid("storage-0"));
+    store.kill(&["storage-0"]);
+    let stray = Unsupervised(stray.stderr(std::process::Stdio::null()).spawn().unwrap());
+    let status = || tell(stray.0.id(), &json!({ "prefix": "status" })).unwrap_or_default();
+    eventually("an open store", || status().contains("preboot").then_some(()).ok_or(()));
+    store.begin_start(&["storage-0"]);
+    crate::await_detail(&store.cluster, "storage-0", "another program has");
+    drop(stray);
+    store.cluster.wait_until_ready("storage-0").unwrap();
+    assert_eq!(fs::read_dir(store.cluster.status("storage-0").unwrap().data).unwrap().count(), 1);
+}
+
 /// The witnesses stand still, so the old disk joins before anybody can know that they are gone.
 #[test]
 fn an_old_disk_whose_fellow_witnesses_die_as_it_joins_undoes_no_write() {
