@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 
 import contrail
+from contrail.lookup import EventIndex
 
 Script = Callable[[str], tuple[int, object]]
 Serve = Callable[[Script], str]
@@ -170,3 +171,34 @@ def test_no_proxy_gets_a_token_in_the_clear(
     monkeypatch.setenv(variable, serve(lambda _: (200, {"recordings": [claim("a", "x", "proxy")]})))
     node = serve(lambda _: (200, {"recordings": []}))
     assert contrail.Client([node], "token").recordings() == []
+
+
+def excerpt(number: int, position: int, length: int) -> dict[str, Any]:
+    place = {"number": number, "instruction": number, "position": position, "length": length}
+    return place | {"side": "output", "time": 0, "channel": 1, "offset": 0, "hex": "00" * length}
+
+
+def test_a_look_up_asks_for_no_expired_event(serve: Serve) -> None:
+    kept = {"output": "90", "output_position": "90"}
+
+    def node(path: str) -> tuple[int, object]:
+        if "/events/" not in path:
+            return 200, {"facts": {"outputs": 100, "output_bytes": 1090, "kept_from": kept}}
+        number = int(path.rpartition("/")[2])
+        if number < 90:
+            return 404, {"code": "unknown_event", "message": "it has expired"}
+        return 200, excerpt(number, 90 + 100 * (number - 90), 100)
+
+    transport = contrail.Client([serve(node)], "token")._transport
+    assert EventIndex(transport, "a", "output", "byte").holding(200).number == 91
+
+
+def test_an_event_of_an_earlier_length_is_the_runs_own(serve: Serve) -> None:
+    listed = {"recordings": [claim("a", "shop", "ann")]}
+    node = serve(lambda path: (200, excerpt(3, 30, 10) if "/events/" in path else listed))
+    shop = contrail.Client([node], "token").recording("shop")
+    earlier = {"recording": "b" * 64, "recording_name": "shop"}
+    own, foreign = (contrail.Event.from_json(excerpt(3, at, 10) | earlier) for at in (30, 31))
+    assert shop._about(own, None) == {"sinks": [{"events": (3, 3)}]}
+    with pytest.raises(ValueError, match="the event is one of"):
+        shop._about(foreign, None)

@@ -8,4 +8,4 @@
 
 **Fix.** They have `kept_from`, as has `events --json`. `events --inputs N` for an expired event is an error.
 
-**Test.** `a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept`. Its side of HTTP has none yet.
+**Test.** `a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept`.

@@ -8,4 +8,4 @@
 
 **Fix.** It becomes `Error::Deleted`, which `ui` gives as `unknown_recording`. Python raises the code that a search's failure has.
 
-**Test.** None yet.
+**Test.** `a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept`, at its end.

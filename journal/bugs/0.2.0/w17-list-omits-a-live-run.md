@@ -8,4 +8,4 @@
 
 **Fix.** It takes the freshest.
 
-**Test.** None yet.
+**Test.** `a_run_is_found_and_its_newest_output_is_answered_before_any_checkpoint`.

@@ -8,4 +8,4 @@
 
 **Fix.** An event of another ID is accepted if the run has that name and that very event.
 
-**Test.** None yet.
+**Test.** `test_an_event_of_an_earlier_length_is_the_runs_own`.

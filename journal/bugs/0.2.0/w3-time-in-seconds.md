@@ -8,4 +8,4 @@
 
 **Fix.** It always gets them, also in a search of many runs. Small numbers such as 1130 are refused too, unless the run has made-up times.
 
-**Test.** `a_count_in_another_unit_than_nanoseconds_is_refused`. Its side of HTTP has none yet.
+**Test.** `a_count_in_another_unit_than_nanoseconds_is_refused`, and for HTTP `a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept`.

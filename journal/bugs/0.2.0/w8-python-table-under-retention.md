@@ -8,4 +8,4 @@
 
 **Fix.** It begins at `kept_from`.
 
-**Test.** None yet.
+**Test.** `test_a_look_up_asks_for_no_expired_event`.

@@ -4,14 +4,18 @@ use std::time::{Duration, Instant};
 
 use contrail_api::{COMPACT_ROWS, ErrorCode, KeptFrom, SavedRecording};
 use contrail_client::{Method, Node};
+use contrail_machine::EventNumber;
 use contrail_query::Query;
+use contrail_recording::{Recording, Side};
 use contrail_settings::NodeSettings;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::process::Command;
 use tokio::task::block_in_place;
 
+use crate::across::json;
 use crate::always_on::{Recorder, info};
+use crate::api::{code, get};
 use crate::harness::{
     ECHO_MESSAGE_BYTES, PROGRAM, Site, assert_answer, echo, eventually, within_limit,
 };
@@ -105,6 +109,8 @@ async fn a_run_is_found_and_its_newest_output_is_answered_before_any_checkpoint(
     let by_name = site.client.submit("routing", &Query::default()).await.unwrap();
     assert_answer(&site.client, &by_name.id, &echo(3).1).await;
     let listed = site.client.recordings().await.unwrap().remove(0);
+    let latest = listed.clone().freshest().last_time.unwrap().0;
+    assert!(site.ok(&format!("recordings --at {latest}"), "").await.contains("routing"));
     assert_eq!((Value::from(listed.id), listed.fresh.unwrap().id), (first, by_name.recording));
 
     let mut has_sent_end = terminate(recorder, &site, folder.path()).await;
@@ -200,6 +206,7 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
     let search = site.ok(&format!("events rout* --to {began_at} --json"), "").await;
     let search: Value = serde_json::from_str(&search).unwrap();
     assert_eq!(search["recordings"][0]["kept_from"], facts["kept_from"]);
+    check_views(&site, &facts["kept_from"]).await;
 
     let copy = folder.path().join("copy").display().to_string();
     site.ok(&format!("download routing --out {copy}"), "").await;
@@ -238,8 +245,28 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
             assert_eq!(says_so(command, rest).await.0, 2, "{command}");
         }
     }
+    delete_under_a_reader(&site, facts["id"].as_str().unwrap(), last).await;
+    assert_eq!(site.ok(&format!("upload {copy}"), "").await.trim(), facts["id"]);
+}
+
+/// Each says where the run is kept from, and none takes a time in seconds for one that has expired.
+async fn check_views(site: &Site, kept_from: &Value) {
+    for view in ["events", "timeline", "window"] {
+        let view: Value = json(&site.client, &format!("/v1/recordings/routing/{view}")).await;
+        assert_eq!(view["kept_from"], *kept_from);
+    }
+    for route in ["recordings/routing/events", "events"] {
+        let in_seconds = get(&site.client, &format!("/v1/{route}?to=1772431203")).await;
+        assert_eq!(code(in_seconds), ErrorCode::MalformedRequest);
+    }
+}
+
+async fn delete_under_a_reader(site: &Site, id: &str, output: u64) {
+    let store = site.client.recording_store(id.parse().unwrap());
+    let opened = Recording::open(store).await.unwrap();
     site.delete_once_unused("routing").await;
     eventually("the run is gone", async || site.client.recordings().await.unwrap().is_empty())
         .await;
-    assert_eq!(site.ok(&format!("upload {copy}"), "").await.trim(), facts["id"]);
+    let read = block_in_place(|| opened.event(Side::Outputs, EventNumber(output)));
+    assert!(matches!(read, Err(contrail_recording::Error::Deleted)), "{read:?}");
 }

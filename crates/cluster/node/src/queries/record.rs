@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use contrail_api::{
     ApiError, ErrorCode, JobKind, KeptFrom, Progress, QueryFilter, QueryState, QueryStatus, Spec,
-    Token,
+    Token, is_same_user,
 };
 use contrail_catalog::UploadId;
 use contrail_engine::{Engine, Failure, QueryId, Source};
@@ -184,7 +184,7 @@ impl Record {
 
     pub(super) fn fits(&self, filter: &QueryFilter) -> bool {
         filter.kind.unwrap_or_default() == self.job.kind()
-            && filter.user.as_ref().is_none_or(|user| *user == self.user)
+            && filter.user.as_ref().is_none_or(|user| is_same_user(user, &self.user))
             && filter.state.is_none_or(|state| state == self.state.as_users_see_it())
     }
 
@@ -316,4 +316,20 @@ pub(crate) fn unix_milliseconds() -> u64 {
 
 fn ending_now(progress: Option<Progress>) -> Ending {
     Ending { progress, unix_milliseconds: unix_milliseconds() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_one_users_queries_ignores_the_capitals_of_an_address() {
+        let fits = |owner: &str, wanted: &str| {
+            let job = Job::Query(Question::new(RecordingId([0; 32]), Query::default()));
+            let filter = QueryFilter { user: Some(wanted.into()), ..QueryFilter::default() };
+            Record::new(owner.into(), String::new(), job).fits(&filter)
+        };
+        assert!(fits("Ann@example.com", "ann@example.com"));
+        assert!(!fits("Ann@example.com", "bob@example.com") && !fits("Ann", "ann"));
+    }
 }
