@@ -14,7 +14,10 @@
 
 **Not chosen.** Copying each input would count against the task's memory, and fail queries that fit today. Hashing before every output is quadratic in a large answer.
 
-**Still unseen.** A write that changes no stamp, as through a page that another process already has dirty in a shared mapping. A page that is evicted, and that another process reads back wrong before this one touches it.
+**A write through a mapping** changes no stamp once its page is dirty. So the front takes a cached summary whose stamp it does not know for missing while anybody has it open for writing, which a read lease tells.
+`fdatasync` would protect the pages again, but a writer can dirty one before the executor's stamp. Test: `a_cached_summary_is_not_used_while_somebody_can_write_to_it`.
+
+**Still unseen.** Such a write where no lease can be had: on a network's file system, or to another user's file. On tmpfs, one by a process that maps the file later. A page that is evicted, and that another process reads back wrong before this one touches it.
 
 **Cost.** An `fstat` for each input in use and a `getrusage`, for each output. A bundle's item is hashed twice.
 

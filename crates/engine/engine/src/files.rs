@@ -242,7 +242,11 @@ impl Files {
         };
         let file = file.ok()?;
         let trusted_at = trusted_at.filter(|&stamp| Stamp::of(&file) == Some(stamp));
-        Some((file, trusted_at))
+        // A write to a page that a mapping has dirtied already would change no stamp.
+        let may_change_unseen = trusted_at.is_none()
+            && matches!(place, Place::Cached(_))
+            && contrail_executor::has_writer(&file);
+        (!may_change_unseen).then_some((file, trusted_at))
     }
 
     /// `stamp` must have been taken before the file was verified.
@@ -397,6 +401,21 @@ mod tests {
         let held = files.hold(unlinked);
         assert!(matches!(held, Temporary::Named(_)));
         assert_eq!(io::read_to_string(held.open().unwrap()).unwrap(), "text");
+    }
+
+    #[test]
+    fn a_cached_summary_is_not_used_while_somebody_can_write_to_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Files::open(NodeId(0), Some(folder.path()), Trust::AnyWriter).unwrap();
+        let (earlier, summary) =
+            (open(), (Series::of_outputs([0; 32], Policy::Data), Span::new(0, 1)));
+        let writer = earlier.create().unwrap();
+        earlier.keep(writer.try_clone().unwrap(), 0, 0, Some(summary));
+        let files = open();
+        let (_, _, stored) = files.recover().unwrap()[0];
+        assert!(files.get(stored.id).is_none());
+        drop(writer);
+        assert!(files.get(stored.id).is_some());
     }
 
     /// A summary that is made again gets the same name, and a deletion may wait for a thread.

@@ -1,7 +1,7 @@
 //! Immutable files as bytes. The page cache holds them, and they count against no limit.
 #![expect(unsafe_code, reason = "mapping a file relies on nobody changing it")]
 
-use std::{fs::File, io};
+use std::{fs::File, io, os::fd::AsRawFd};
 
 use bytes::Bytes;
 use memmap2::Mmap;
@@ -35,4 +35,25 @@ pub fn major_faults() -> u64 {
         usage
     };
     usage.ru_majflt as u64
+}
+
+/// Whether some process has the file open or mapped for writing. `file` must be open only for reading.
+/// False where that cannot be told: for another user's file, or on a network's file system.
+pub fn has_writer(file: &File) -> bool {
+    /// Their leases also fail whenever the server has granted none.
+    const NFS_AND_SMB: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+    const F_SETSIG: libc::c_int = 10;
+    // SAFETY: the descriptor is open, and each of these commands takes an integer.
+    let control = |command, argument: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } == 0;
+    let is_local =
+        rustix::fs::fstatfs(file).is_ok_and(|it| !NFS_AND_SMB.contains(&(it.f_type as u32)));
+    // A writer that comes during the lease would otherwise end this process, by SIGIO.
+    if !is_local || !control(F_SETSIG, libc::SIGURG) {
+        return false;
+    }
+    if control(libc::F_SETLEASE, libc::F_RDLCK) {
+        control(libc::F_SETLEASE, libc::F_UNLCK);
+        return false;
+    }
+    io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
 }
