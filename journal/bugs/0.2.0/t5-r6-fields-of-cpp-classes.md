@@ -9,9 +9,12 @@
 **Fix.** A member knows its bases. One hides another only if it lies on the way to it, several are an error that offers `Buyer::id`, and that form is accepted. A declared class is looked up in all units, by name and scope.
 Two statics of one name in one function are offered as `FILE:LINE:NAME`.
 
-**Left.** A virtual base's field is refused with the true reason, and shown as `...` in its object. Its offset is in the guest's memory, and places are found before the replay.
+**Virtual bases.** Such a field was refused at first. It is now placed after the replay, from the object's table of virtual functions (`a_field_of_a_virtual_base_is_found_in_the_running_program`). In its whole object it is still shown as `...`.
 
 **Tests.** `an_inherited_field_is_the_one_that_cpp_means_or_is_refused_with_the_reason`, `a_class_is_found_in_the_unit_of_its_constructor`.
 
 **F3.** The tester of this fix found more shapes. Bases of one name in two namespaces, a static member that hides a field, and a class's own name as a qualifier gave a wrong field. A field that hides a virtual base's, and `main.cc::total`, had become errors.
-All are mended. A `using` declaration in a class is still not heeded.
+All are mended. A `using` declaration in a class is heeded if GCC built the guest.
+
+**Open, with no fix possible.** Clang, which the kit uses, writes nothing of such a declaration into the debug information, so the class looks like one that lacks it. To refuse every inherited field that hides another would bring one of F3's errors back.
+`a_using_declaration_chooses_the_field` covers both compilers, and expects clang's half to fail.

@@ -166,6 +166,11 @@ impl<'a> Entry<'a> {
         None
     }
 
+    /// What a `using` declaration names.
+    pub(crate) fn imported(&self) -> Option<Entry<'a>> {
+        self.follow(self.raw.attr_value(dw::DW_AT_import)?)
+    }
+
     pub(crate) fn declared_type(&self) -> Option<Entry<'a>> {
         let (origin, reference) = self.inherited(dw::DW_AT_type)?;
         origin.follow(reference)

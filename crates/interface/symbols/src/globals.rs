@@ -9,7 +9,7 @@ use crate::{
     meter::Meter,
     sections::Sections,
     storage::Storage,
-    types::{Bits, Member, Part},
+    types::{Bits, Member, Part, ReadWord},
     values::Format,
 };
 
@@ -46,7 +46,9 @@ pub enum GlobalError {
     NoField(String, Vec<String>),
     #[error("several base classes have that field; write one of: {}", .0.join(", "))]
     AmbiguousField(Vec<String>),
-    #[error("{0} is a field of a virtual base class, whose place only the running program knows")]
+    #[error(
+        "{0} is a field of a virtual base class, whose place is known only while its object exists"
+    )]
     Virtual(String),
     #[error("there is no element {0}; the array has {1}")]
     NoElement(u64, u64),
@@ -68,6 +70,7 @@ struct Path<'t> {
     qualifier: Option<&'t str>,
     variable: &'t str,
     steps: Vec<Step<'t>>,
+    read: ReadWord<'t>,
 }
 
 #[derive(Clone, Copy)]
@@ -94,8 +97,14 @@ const SOURCE_ENDINGS: [&str; 5] = [".c", ".cc", ".cpp", ".cxx", ".rs"];
 const FIELDS_LISTED_MAX: usize = 40;
 
 impl Global {
+    /// A field of a virtual base class needs [`Global::find_in`].
     pub fn find(elf: &[u8], name: &str) -> Result<Global, GlobalError> {
-        let path = Path::parse(name).ok_or(GlobalError::Malformed)?;
+        Global::find_in(elf, name, &|_| None)
+    }
+
+    /// In a running program.
+    pub fn find_in(elf: &[u8], name: &str, read: ReadWord<'_>) -> Result<Global, GlobalError> {
+        let path = Path::parse(name, read).ok_or(GlobalError::Malformed)?;
         let (sections, meter, mut found) = (Sections::of(elf), Meter::start(), Vec::new());
         for_each_unit(&sections, &meter, |unit| path.search(unit, &meter, &mut found));
         if found.len() <= 1 {
@@ -142,7 +151,7 @@ impl Global {
 }
 
 impl<'t> Path<'t> {
-    fn parse(text: &'t str) -> Option<Path<'t>> {
+    fn parse(text: &'t str, read: ReadWord<'t>) -> Option<Path<'t>> {
         // The colons of `deal.Buyer::id` end no qualifier, but that of `main.c:total` does.
         let ends_qualifier = |&(at, _): &(usize, &str)| {
             let is_double = text[..at].ends_with(':') || text[at + 1..].starts_with(':');
@@ -174,7 +183,7 @@ impl<'t> Path<'t> {
                 steps.push(Step::Element(index.parse().ok()?));
             }
         }
-        Some(Path { qualifier, variable, steps })
+        Some(Path { qualifier, variable, steps, read })
     }
 
     fn search(&self, unit: &Unit<'_>, meter: &Meter, found: &mut Vec<Candidate>) {
@@ -213,7 +222,8 @@ impl<'t> Path<'t> {
 
     fn follow(&self, variable: &Entry<'_>, storage: &Storage) -> Result<Global, GlobalError> {
         let whole = Part::of(variable, 0).ok_or(GlobalError::Unplaced)?;
-        let part = self.steps.iter().try_fold(whole, |part, step| step.take(&part))?;
+        let offset_of = |member: &Member<'_>| member.offset_at(storage.first_address(), self.read);
+        let part = self.steps.iter().try_fold(whole, |part, step| step.take(&part, offset_of))?;
         let (size, format) = (part.size().ok_or(GlobalError::Unplaced)?, Format::of(&part));
         let mut pieces = storage.0.iter();
         let holder = pieces.find_map(|piece| Some((piece, piece.place_of(part.offset, size)?)));
@@ -252,11 +262,20 @@ impl<'t> Path<'t> {
 }
 
 impl Step<'_> {
-    fn take<'a>(self, part: &Part<'a>) -> Result<Part<'a>, GlobalError> {
+    fn take<'a>(
+        self,
+        part: &Part<'a>,
+        offset_of: impl Fn(&Member<'_>) -> Option<u64>,
+    ) -> Result<Part<'a>, GlobalError> {
         match (self, part.dimensions.first()) {
             (Step::Field(name), _) if part.is_structure() => {
                 let own = part.kind.name().and_then(|class| name.strip_prefix(&(class + "::")));
-                field_among(&part.members().ok_or(GlobalError::Unplaced)?, own.unwrap_or(name))
+                let members = part.members().ok_or(GlobalError::Unplaced)?;
+                let member = field_among(&members, own.unwrap_or(name), &offset_of)?;
+                let offset =
+                    offset_of(member).filter(|&it| !member.is_virtual() || part.covers(it));
+                let offset = offset.ok_or_else(|| GlobalError::Virtual(name.into()))?;
+                Ok(Part { offset, ..member.part.clone() })
             }
             (Step::Element(_), Some(0)) => Err(GlobalError::Unplaced),
             (Step::Element(index), Some(&count)) if index >= count => {
@@ -269,7 +288,11 @@ impl Step<'_> {
 }
 
 /// Looks a field up as C++ does.
-fn field_among<'a>(members: &[Member<'a>], written: &str) -> Result<Part<'a>, GlobalError> {
+fn field_among<'m, 'a>(
+    members: &'m [Member<'a>],
+    written: &str,
+    offset_of: impl Fn(&Member<'_>) -> Option<u64>,
+) -> Result<&'m Member<'a>, GlobalError> {
     let is_meant = |member: &&Member<'_>| {
         let (mut words, mut bases) = (written.rsplit("::"), member.bases.iter().rev());
         member.full_name() == written
@@ -277,13 +300,13 @@ fn field_among<'a>(members: &[Member<'a>], written: &str) -> Result<Part<'a>, Gl
                 && words.all(|word| bases.any(|(_, it)| it == word))
     };
     let meant = Vec::from_iter(members.iter().filter(is_meant));
+    let is_redeclared = |member: &Member<'_>| member.name == written && member.is_redeclared;
     let is_hidden = |member: &Member<'_>| {
-        (member.name == written && member.is_hidden_by_a_static())
-            || meant.iter().any(|other| other.hides(member))
+        is_redeclared(member) || meant.iter().any(|it| !is_redeclared(it) && it.hides(member))
     };
     // All ways to a virtual base lead to the same fields.
     let class = |member: &Member<'_>| {
-        member.bases.last().filter(|_| member.is_virtual).map(|it| it.1.clone())
+        member.bases.last().filter(|_| member.is_virtual()).map(|it| it.1.clone())
     };
     let hidden_classes =
         Vec::from_iter(meant.iter().filter(|it| is_hidden(it)).filter_map(|it| class(it)));
@@ -295,8 +318,11 @@ fn field_among<'a>(members: &[Member<'a>], written: &str) -> Result<Part<'a>, Gl
             let names = members.iter().take(FIELDS_LISTED_MAX).map(Member::full_name);
             Err(GlobalError::NoField(written.into(), names.collect()))
         }
-        all if all.iter().all(|it| it.is_virtual) => Err(GlobalError::Virtual(written.into())),
-        [only] => Ok(only.part.clone()),
+        [first, others @ ..]
+            if others.iter().all(|it| it.is_virtual() && offset_of(it) == offset_of(first)) =>
+        {
+            Ok(first)
+        }
         several => {
             let names = several.iter().take(FIELDS_LISTED_MAX).map(|member| member.full_name());
             Err(GlobalError::AmbiguousField(names.collect()))

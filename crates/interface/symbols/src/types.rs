@@ -2,7 +2,8 @@
 
 use std::{ops::Range, rc::Rc};
 
-use gimli::{AttributeValue, Operation, constants as dw};
+use contrail_machine::Address;
+use gimli::{AttributeValue, Operation, UnitOffset, constants as dw};
 
 use crate::entries::{CHAIN_LENGTH_MAX, Entry, is_class};
 
@@ -14,23 +15,45 @@ pub(crate) struct Part<'a> {
     /// The type without its aliases. For an array, that of its elements.
     pub(crate) kind: Entry<'a>,
     /// The same type as the source wrote it.
-    declared: Entry<'a>,
+    pub(crate) declared: Entry<'a>,
     /// Empty unless this is an array. The outermost comes first, and an unknown one is 0.
     pub(crate) dimensions: Vec<u64>,
     pub(crate) bits: Option<Bits>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Member<'a> {
     pub(crate) name: String,
     /// The base classes through which it is inherited, the outermost first.
     /// Each has its number within the whole, since classes of two namespaces may share a name.
     pub(crate) bases: Vec<(usize, String)>,
-    /// The names of the static members of the classes on that way.
-    statics: Rc<[String]>,
-    /// One of those is virtual. Only the running program knows where that lies, so the part's offset is void.
-    pub(crate) is_virtual: bool,
+    /// A static member or a `using` declaration on that way gives its name another meaning.
+    pub(crate) is_redeclared: bool,
+    /// The virtual bases on that way. The part's offset lacks their displacements.
+    pub(crate) virtual_bases: Vec<VirtualBase>,
     pub(crate) part: Part<'a>,
 }
+
+/// Only the running program knows how far such a base lies from the class that has it.
+#[derive(Clone, Copy)]
+pub(crate) struct VirtualBase {
+    /// Of that class, which begins with the address of its table. It lacks the earlier displacements.
+    holder_offset: u64,
+    /// How far before that address the table has the displacement.
+    slot: Option<u64>,
+}
+
+/// A structure whose members count as those of another.
+#[derive(Clone)]
+struct Holder<'a> {
+    way: Member<'a>,
+    /// The static members and `using` declarations of the classes on that way, the outermost first: each
+    /// name, and the entry that it means.
+    declarations: Vec<(String, UnitOffset)>,
+}
+
+/// Gives the word at an address of the running program.
+pub(crate) type ReadWord<'a> = &'a dyn Fn(Address) -> Option<u32>;
 
 /// A bit field within its bytes: from 1 to 64 bits, of which the lowest is in the first byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +65,7 @@ pub struct Bits {
 
 /// How many anonymous members and base classes one type may hold, at any depth.
 const ANONYMOUS_MEMBERS_MAX: usize = 64;
-const STATICS_MAX: usize = 64;
+const DECLARATIONS_MAX: usize = 64;
 const POINTER_BYTES: u64 = 4;
 
 /// What lies in these `bytes` of what a variable points to, such as `road->seconds`.
@@ -91,14 +114,41 @@ fn is_virtual_base(entry: &Entry<'_>) -> bool {
     entry.tag() == dw::DW_TAG_inheritance && entry.raw.has_attr(dw::DW_AT_virtuality)
 }
 
+impl VirtualBase {
+    /// Its location is an expression whose one constant is the slot.
+    fn of(entry: &Entry<'_>, holder_offset: u64) -> Option<VirtualBase> {
+        let slot = || {
+            let location = entry.raw.attr_value(dw::DW_AT_data_member_location)?.exprloc_value()?;
+            let mut operations = location.operations(entry.unit.raw().encoding());
+            loop {
+                if let Operation::UnsignedConstant { value } = operations.next().ok()?? {
+                    return Some(value);
+                }
+            }
+        };
+        is_virtual_base(entry).then(|| VirtualBase { holder_offset, slot: slot() })
+    }
+}
+
 impl Member<'_> {
     /// Such as `Buyer::id`.
     pub(crate) fn full_name(&self) -> String {
         self.bases.iter().rfold(self.name.clone(), |name, (_, base)| format!("{base}::{name}"))
     }
 
-    pub(crate) fn is_hidden_by_a_static(&self) -> bool {
-        self.statics.contains(&self.name)
+    pub(crate) fn is_virtual(&self) -> bool {
+        !self.virtual_bases.is_empty()
+    }
+
+    /// Its true offset, in a variable that lies at `address`.
+    pub(crate) fn offset_at(&self, address: u64, read: ReadWord<'_>) -> Option<u64> {
+        let (read, mut displacement) = (|at: u64| read(Address(at.try_into().ok()?)), 0);
+        for &VirtualBase { holder_offset, slot } in &self.virtual_bases {
+            let table =
+                read(address.checked_add(holder_offset)?.checked_add_signed(displacement)?)?;
+            displacement += i64::from(read(u64::from(table).checked_sub(slot?)?)?.cast_signed());
+        }
+        self.part.offset.checked_add_signed(displacement)
     }
 
     /// A class's own member hides those of its bases that have the same name.
@@ -161,34 +211,43 @@ impl<'a> Part<'a> {
     /// is no structure, or its members are too many.
     pub(crate) fn members(&self) -> Option<Vec<Member<'a>>> {
         // The entries still to look at, the next one last, each with the structure that has it.
-        let children_of = |mut holder: Member<'a>| {
-            let children = holder.part.is_structure().then(|| holder.part.kind.children())??;
-            let statics = children.iter().filter(|it| is_static(it)).filter_map(Entry::name);
-            holder.statics =
-                holder.statics.iter().cloned().chain(statics).take(STATICS_MAX).collect();
+        let children_of = |mut holder: Holder<'a>| {
+            let Holder { way: Member { part, .. }, declarations } = &mut holder;
+            let children = part.is_structure().then(|| part.kind.children())??;
+            let meant = children
+                .iter()
+                .filter_map(|it| if is_static(it) { Some(it.clone()) } else { it.imported() });
+            declarations.extend(meant.filter_map(|it| Some((it.name()?, it.raw.offset()))));
+            declarations.truncate(DECLARATIONS_MAX);
             let holder = Rc::new(holder);
             Some(Vec::from_iter(children.into_iter().rev().map(|child| (holder.clone(), child))))
         };
-        let (name, bases, statics, is_virtual) = Default::default();
-        let mut pending =
-            children_of(Member { name, bases, statics, is_virtual, part: self.clone() })?;
+        let (name, bases, is_redeclared, virtual_bases, declarations) = Default::default();
+        let way = Member { name, bases, is_redeclared, virtual_bases, part: self.clone() };
+        let mut pending = children_of(Holder { way, declarations })?;
         let (mut members, mut anonymous) = (Vec::new(), 0);
         while let Some((holder, entry)) = pending.pop() {
-            let Some(part) = Part::of_member(&entry, holder.part.offset) else { continue };
-            let (mut bases, is_virtual) =
-                (holder.bases.clone(), holder.is_virtual || is_virtual_base(&entry));
-            let statics = holder.statics.clone();
+            let Holder { way, declarations } = &*holder;
+            let Some(part) = Part::of_member(&entry, way.part.offset) else { continue };
+            let mut member = Member { part, ..way.clone() };
+            member.virtual_bases.extend(VirtualBase::of(&entry, way.part.offset));
             match entry.name() {
-                Some(name) => members.push(Member { name, bases, statics, is_virtual, part }),
-                None if !part.is_structure() => {}
+                Some(name) => {
+                    let declared = declarations.iter().find(|(known, _)| *known == name);
+                    let is_redeclared = declared.is_some_and(|&(_, it)| it != entry.raw.offset());
+                    members.push(Member { name, is_redeclared, ..member });
+                }
+                None if !member.part.is_structure() => {}
                 None if anonymous == ANONYMOUS_MEMBERS_MAX => return None,
                 None => {
                     anonymous += 1;
-                    let is_base = entry.tag() == dw::DW_TAG_inheritance;
-                    bases
-                        .extend(is_base.then(|| (anonymous, part.kind.name().unwrap_or_default())));
-                    let name = String::new();
-                    pending.extend(children_of(Member { name, bases, statics, is_virtual, part })?);
+                    if entry.tag() == dw::DW_TAG_inheritance {
+                        member.bases.push((anonymous, member.part.kind.name().unwrap_or_default()));
+                    }
+                    pending.extend(children_of(Holder {
+                        way: member,
+                        declarations: declarations.clone(),
+                    })?);
                 }
             }
         }
@@ -234,12 +293,12 @@ impl<'a> Part<'a> {
         let has_bits =
             |part: &Part<'_>| part.bits.is_some() && bytes.clone().any(|it| part.covers(it));
         let mut members = self.members()?;
-        members.retain(|it| !it.is_virtual && (has_all(&it.part) || has_bits(&it.part)));
+        members.retain(|it| !it.is_virtual() && (has_all(&it.part) || has_bits(&it.part)));
         members.pop().filter(|last| members.is_empty() && has_all(&last.part))
     }
 
     /// A part whose size is unknown has only its first byte for certain.
-    fn covers(&self, offset: u64) -> bool {
+    pub(crate) fn covers(&self, offset: u64) -> bool {
         offset.checked_sub(self.offset).is_some_and(|within| within < self.size().unwrap_or(1))
     }
 

@@ -70,7 +70,7 @@ impl Format {
                 let is_shared = members.iter().filter(|it| it.name == member.name).count() > 1;
                 let name = if is_shared { member.full_name() } else { member.name.clone() };
                 let omitted = Format { offset: 0, size: 0, shape: Shape::Omitted };
-                (name, if member.is_virtual { omitted } else { inner(&member.part) })
+                (name, if member.is_virtual() { omitted } else { inner(&member.part) })
             };
             Shape::Structure(members.iter().take(VALUES_SHOWN_MAX + 1).map(show).collect())
         } else {

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, path::Path, process::Command};
 
 use contrail_machine::{Address, Program};
 use contrail_symbols::{Global, GlobalError, Symbols};
+use contrail_testkit::open_bug;
 use object::{Object, ObjectSection, ObjectSymbol};
 
 /// A name, its type, and its value before the guest runs.
@@ -217,6 +218,14 @@ fn an_inherited_field_is_the_one_that_cpp_means_or_is_refused_with_the_reason() 
         assert!(matches!(Global::find(&elf, "merger.id"), Err(GlobalError::AmbiguousField(_))));
         assert!(initial_value(&elf, "shop").1.unwrap().contains("name = ..."));
     }
+}
+
+#[test]
+fn a_using_declaration_chooses_the_field() {
+    let [by_gcc, by_clang] =
+        with_classes().map(|elf| initial_value(&elf, "resale.rank").1.unwrap());
+    assert_eq!(by_gcc, "2");
+    open_bug("F3", "it is the hidden one", || assert_eq!(by_clang, "2", "it is the hidden one"));
 }
 
 #[test]

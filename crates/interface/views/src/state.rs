@@ -87,7 +87,10 @@ pub fn variable(
     name: &str,
     time: Option<Time>,
 ) -> Result<Variable, VariableError> {
-    let global = Global::find(recording.elf(), name)?;
+    let global = match Global::find(recording.elf(), name) {
+        Err(GlobalError::Virtual(_)) => None,
+        found => Some(found?),
+    };
     let moment = moment_of(recording, time.unwrap_or(Time(u64::MAX)))?;
     let replay = replay_to(recording, moment)?;
     let cpu = &replay.machine().cpu;
@@ -98,7 +101,10 @@ pub fn variable(
     if time.is_some() && is_cut_here && !is_waiting {
         return Err(VariableError::Unsaved);
     }
-    let bytes = replay.machine().memory.read(global.address, global.size);
+    let memory = &replay.machine().memory;
+    let read_word = |address| Some(u32::from_le_bytes(*memory.read(address, 4)?.first_chunk()?));
+    let global = global.map_or_else(|| Global::find_in(recording.elf(), name, &read_word), Ok)?;
+    let bytes = memory.read(global.address, global.size);
     let bytes = bytes.expect("a global lies within memory");
     let bit_field = |bits: Bits| BitField {
         first: bits.first,

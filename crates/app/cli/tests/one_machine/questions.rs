@@ -10,7 +10,7 @@ use crate::{bad_input::BAD_INPUT, harness::Folder};
 const DAY: [&str; 9] =
     ["A1 250", "A2 700", "A3 40", "L0 500", "V1 1", "T0 ", "F2 ", "N0 12", "C0 "];
 
-const KIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../guests/kit");
+pub(crate) const KIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../guests/kit");
 pub(crate) const RECORD: &str = "contrail record shop.elf --traffic traffic.bin --out";
 
 /// A folder with `rec`, in which the shop gets one request each second.

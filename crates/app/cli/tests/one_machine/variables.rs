@@ -8,7 +8,7 @@ use contrail_recording::{
     create_folder, record_and_save,
 };
 
-use crate::questions::{RECORD, built};
+use crate::questions::{KIT, RECORD, built};
 
 #[test]
 fn a_double_is_shown_as_a_number_and_an_untyped_variable_as_bytes() {
@@ -71,4 +71,20 @@ fn a_variable_has_no_value_at_a_time_whose_work_is_saved_only_in_part() {
     let saving = Saving::continuous(Box::new(|_| {}));
     _ = record_and_save(store.unwrap(), &elf.unwrap(), &mut traffic, &options, until_saved, saving);
     folder.fails("contrail sources rec --variable state --at 7", 2, &["while the guest computes"]);
+}
+
+#[test]
+fn a_field_of_a_virtual_base_is_found_in_the_running_program() {
+    let folder = built("int main(void) {}", &[]);
+    folder.write(
+        "shop.cc",
+        "struct Named { int id = 1, name = 2; }; struct Shop : virtual Named { int stock = 3; }; \
+         struct Brand : virtual Named { int rank = 4; }; struct Chain : Brand, virtual Shop {} chain; \
+         void *volatile kept; int main() { kept = &chain; }",
+    );
+    folder.ok(&format!("'{KIT}/c++' -g -o shop.elf shop.cc && {RECORD} rec"));
+    for (name, value) in [("name", "2"), ("stock", "3"), ("Shop::Named::id", "1")] {
+        let answer = folder.json(&format!("contrail sources rec --variable chain.{name} --json"));
+        assert_eq!(answer["variable"]["value"], value, "{name}");
+    }
 }

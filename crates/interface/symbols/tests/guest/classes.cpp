@@ -17,10 +17,12 @@ int Agent::id;
 namespace old { struct Buyer : ::Seller {}; }
 struct Merger : Buyer, old::Buyer {} merger;
 
+struct Resale : Deal { using Buyer::rank; } resale;
+
 Till till;
 
 extern "C" void _start()
 {
-    static void *const all[] = {&deal, &shop, &till, &chain, &agent, &merger};
+    static void *const all[] = {&deal, &shop, &till, &chain, &agent, &merger, &resale};
     __asm__ volatile("ecall" : : "r"(all) : "memory");
 }
