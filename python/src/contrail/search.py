@@ -12,7 +12,7 @@ Moment = datetime | str | int
 
 class Search(TypedDict, total=False):
     matches: str
-    """A regular expression, in the syntax of Rust's `regex`. It sees one event at a time."""
+    """A regular expression, in the syntax of Rust's `regex`. `^` and `$` are an event's ends."""
     ignore_case: bool
     whole_word: bool
     """Finds the text only as whole words. An index then skips most of a run."""

@@ -8,7 +8,7 @@ use contrail_api::{Big, EventSearch, EventSide};
 use contrail_client::Client;
 use contrail_engine::Trust;
 use contrail_query::{Range, Selector, Term};
-use contrail_recording::{Hit, Needle, Recording, Side};
+use contrail_recording::{Hit, Recording, Side};
 use contrail_views::EventFilter;
 
 /// Where a recording is kept.
@@ -31,13 +31,13 @@ impl Home {
     ) -> Hits {
         let (recording, mut wanted) = (recording.clone(), wanted.clone());
         let mut terms: Box<dyn Iterator<Item = _>> = Box::new(std::iter::once(Ok(vec![term])));
-        match (self, &wanted.needle) {
-            (Home::Folder(folder), Needle::Words(_)) => {
+        match (self, wanted.needle.can_use_filters()) {
+            (Home::Folder(folder), true) => {
                 let store = contrail_engine::graph_folder(folder, recording.id());
                 wanted.needle.use_filters(store.map(|store| Trust::ThisUser.word_filters(store)));
             }
             // A node cannot be asked for some numbers of events.
-            (Home::Cluster(client), Needle::Words(_)) if term.events == Range::ALL => {
+            (Home::Cluster(client), true) if term.events == Range::ALL => {
                 terms = Box::new(pages(client.clone(), &recording, side, term, request.clone()));
             }
             _ => {}

@@ -41,10 +41,10 @@ pub(crate) struct Search {
     #[arg(long, alias = "regex", value_name = "REGEX", conflicts_with = "contains")]
     #[arg(allow_hyphen_values = true)]
     matches: Option<String>,
-    /// Take capitals and small letters alike. A text is then found only within one event
+    /// Take capitals and small letters alike
     #[arg(long, short = 'i')]
     ignore_case: bool,
-    /// Find the text only as whole words, within one event. After the first such search, an index skips most of a run
+    /// Find the text only as whole words. After the first such search, an index skips most of a run
     #[arg(long, short = 'w', requires = "contains")]
     whole_word: bool,
     /// List only events of connections with this peer: 10.1.2.3, 10.1.2.3:4567 or 10.1.0.0/16

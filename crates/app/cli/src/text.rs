@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use anyhow::anyhow;
 use contrail_machine::Event;
 use contrail_query::{Grain, Range, Selector, Term};
-use contrail_recording::{Recording, Side, occurrences};
+use contrail_recording::{Needle, Recording, Side, occurrences};
 use contrail_views::split_texts;
 
 use crate::{exit::bad_input, listing::check_room};
@@ -65,7 +65,9 @@ impl Text {
             occurrences(&self.0, reader.of(&event)?)
                 .try_for_each(|bytes| self.add(&mut terms, &event, bytes))?;
         }
-        for parts in split_texts(recording, side, Grain::Event, &[numbers], &self.0) {
+        for parts in
+            split_texts(recording, side, Grain::Event, &[numbers], &Needle::Text(self.0.clone()))
+        {
             parts?.iter().try_for_each(|part| self.add(&mut terms, &part.event, part.offsets))?;
         }
         terms.sort_by_key(|term| term.events);

@@ -61,7 +61,7 @@ pub use legend::{
 pub use lineage::Lineage;
 pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, Sizes};
 pub use maps::WriteMaps;
-pub use needle::{Matching, Needle, regular_expression};
+pub use needle::{Expression, Matching, Needle, regular_expression};
 pub use prefix::Prefix;
 pub use recorder::{
     CHECKPOINT_INSTRUCTIONS, Cadence, LatestEvent, Listener, Notice, Options, Progress, Retention,

@@ -23,9 +23,12 @@ use tokio::sync::Semaphore;
 
 use self::{
     layouts::Layouts,
-    look_back::LookBack,
     survey::{Streams, Survey},
-    tail::{Fragment, Tail, may_end},
+    tail::may_end,
+};
+pub(crate) use self::{
+    look_back::LookBack,
+    tail::{Fragment, Tail},
 };
 use crate::{Error, Recording, Side, events::Cursor, storage::Task, stream::Piece};
 

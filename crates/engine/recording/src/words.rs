@@ -1,7 +1,8 @@
 //! Filters of whole words, by which a search skips most blocks of events.
 //!
-//! A *word* is a maximal run of ASCII letters, digits and underscores within one event. Each block of
-//! the index gets a Bloom filter of its words when it is first searched for one. A filter is cut into
+//! A *word* is a maximal run of ASCII letters, digits and underscores within one event, or where two
+//! events of a channel meet. Each block of the index gets a Bloom filter of its words, and of those with
+//! which its channels enter it, when it is first searched for one. A filter is cut into
 //! pages, and a word's bits all lie in one page, so a look-up reads 4 KiB.
 //!
 //! Filters are a cache. One that is missing, damaged or not sealed by us costs a scan and never a hit.
@@ -45,7 +46,9 @@ pub(crate) enum Verdict {
     NoFilter,
 }
 
-const VERSION: u8 = 1;
+/// A filter has the words of at least so many bytes before each of its events.
+pub(crate) const FILTERED_REACH: usize = 256;
+const VERSION: u8 = 2;
 const PAGE_BYTES: usize = 4096;
 const SEAL_BYTES: usize = 16;
 const BITS_PER_PAGE: u64 = 8 * (PAGE_BYTES - SEAL_BYTES) as u64;
@@ -67,7 +70,9 @@ fn hash_of(word: &[u8]) -> u64 {
 /// The hashes by which the filters know the most telling words of a text.
 pub(crate) fn telling_words(text: &[u8]) -> Vec<u64> {
     let text = text.to_ascii_lowercase();
-    let mut words = Vec::from_iter(words_of(&text));
+    // In another case a text may be longer, but not twice as long.
+    let skipped = text.len().saturating_sub(FILTERED_REACH / 2);
+    let mut words = Vec::from_iter(words_of(&text[skipped..]).skip((skipped > 0).into()));
     words.sort_by_key(|word| std::cmp::Reverse(word.len()));
     words.into_iter().take(LOOKED_UP_WORDS_MAX).map(hash_of).collect()
 }
@@ -148,6 +153,15 @@ impl FilterWriter {
             let (page, bits) = self.filter.place_of(hash_of(word));
             let page = &mut self.bytes[page as usize * PAGE_BYTES + SEAL_BYTES..];
             bits.for_each(|bit| page[bit / 8] |= 1 << (bit % 8));
+        }
+    }
+
+    /// Takes the word that lies on both sides of `joint`, if there is one.
+    pub(crate) fn add_word_at(&mut self, seam: &[u8], joint: usize) {
+        let before = seam[..joint].iter().rev().take_while(|&&byte| is_word_byte(byte)).count();
+        let after = seam[joint..].iter().take_while(|&&byte| is_word_byte(byte)).count();
+        if before.min(after) > 0 {
+            self.add(&seam[joint - before..joint + after]);
         }
     }
 

@@ -217,7 +217,7 @@ pub struct AnswerEventsRequest {
     /// A regular expression that an event must match, in place of `contains`.
     pub matches: Option<String>,
     pub ignore_case: Option<bool>,
-    /// Finds `contains` only as whole words, within one event.
+    /// Finds `contains` only as whole words.
     pub whole_word: Option<bool>,
     /// The other end of the event's connection: `10.1.2.3`, `10.1.2.3:4567` or `10.1.0.0/16`.
     pub peer: Option<String>,

@@ -85,7 +85,7 @@ pub struct EventSearch {
     /// A regular expression that an event must match, in place of `contains`.
     pub matches: Option<String>,
     pub ignore_case: Option<bool>,
-    /// Finds `contains` only as whole words, within one event. An index then skips most of a run.
+    /// Finds `contains` only as whole words. An index then skips most of a run.
     pub whole_word: Option<bool>,
     /// The other end of the event's connection: `10.1.2.3`, `10.1.2.3:4567` or `10.1.0.0/16`.
     pub peer: Option<String>,

@@ -9,8 +9,7 @@ use contrail_api::{
 };
 use contrail_machine::{Event, EventNumber, Span, Time};
 use contrail_query::{Grain, Observed, Query, Range, RunSet};
-use contrail_recording::{Error, Recording, Side, identities, regular_expression};
-use regex::bytes::Regex;
+use contrail_recording::{Error, Expression, Recording, Side, identities, regular_expression};
 
 use crate::ends::RunWalk;
 use crate::requests::last_before;
@@ -30,7 +29,7 @@ pub struct Sifting {
     pub order: Order,
     pub grouping: Option<Grouping>,
     /// What [`Grouping::Field`] takes its names from.
-    pub field: Option<Regex>,
+    pub field: Option<Expression>,
     /// Only the events of the group that has this name match.
     pub within: Option<String>,
     /// The list begins after this event.
@@ -244,7 +243,7 @@ impl Involved {
         let needs_bytes = !needle.is_everywhere() || sifting.grouping == Some(Grouping::Word);
         let (mut with_a_part, began) = (RunSet::default(), Instant::now());
         let halfway = sifting.deadline.map(|deadline| began + (deadline - began) / 2);
-        for parts in crate::split_texts(recording, side, grain, &runs, needle.splittable_text()) {
+        for parts in crate::split_texts(recording, side, grain, &runs, needle) {
             parts?.iter().for_each(|part| with_a_part.add(&[Range::only(part.event.number.0)]));
             involved.cut_short = halfway.is_some_and(|halfway| Instant::now() > halfway);
             if involved.cut_short {

@@ -123,7 +123,7 @@ impl Search {
                 return reader.read(event, excerpt::around(event, 0), Vec::new());
             }
             Needle::Text(text) => text,
-            expression => return show_matches(reader, event, expression),
+            expression => return show_matches(reader, event, expression, parts),
         };
         let starts = parts.iter().map(|part| part.first as u32);
         let first = starts.chain(first_match(text, &mut reader.bytes, event)?).min().unwrap_or(0);
@@ -134,8 +134,7 @@ impl Search {
         for run in occurrences(text, reader.bytes.read(Position(event.position.0 + first), len)?) {
             marked.add(&[Range { first: first + run.first, last: first + run.last }]);
         }
-        let marked = marked.into_runs().into_iter().map(|run| [run.first as u32, run.last as u32]);
-        reader.read(event, offsets, marked.collect())
+        reader.read(event, offsets, marks(marked))
     }
 }
 
@@ -152,17 +151,23 @@ fn first_match(text: &[u8], reader: &mut EventBytes, event: &Event) -> Result<Op
     Ok(None)
 }
 
-/// An event that an expression has matched is short enough to be read whole.
 fn show_matches(
     reader: &mut ExcerptReader,
     event: &Event,
     expression: &Needle,
+    parts: &[Range],
 ) -> Result<Excerpt, Error> {
-    let runs = expression.runs_in(reader.bytes.of(event)?);
-    let mut runs = runs.map(|run| [run.first as u32, run.last as u32]).peekable();
-    let offsets = excerpt::around(event, runs.peek().map_or(0, |[first, _]| *first));
-    let marked = runs.take_while(|[first, _]| *first < offsets.end).collect();
-    reader.read(event, offsets, marked)
+    let bytes = if expression.can_search(event) { reader.bytes.of(event)? } else { &[] };
+    let (mut runs, mut marked) = (expression.runs_in(bytes).peekable(), RunSet::default());
+    let first = parts.iter().chain(runs.peek()).map(|run| run.first as u32).min();
+    let offsets = excerpt::around(event, first.unwrap_or(0));
+    marked.add(parts);
+    runs.take_while(|run| run.first < offsets.end.into()).for_each(|run| marked.add(&[run]));
+    reader.read(event, offsets, marks(marked))
+}
+
+fn marks(offsets: RunSet) -> Vec<[u32; 2]> {
+    offsets.into_runs().into_iter().map(|run| [run.first as u32, run.last as u32]).collect()
 }
 
 fn only(term: Term) -> Selector {

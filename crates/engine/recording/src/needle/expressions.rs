@@ -1,11 +1,14 @@
 //! Regular expressions that know the letters of every script, and still find raw bytes.
 //!
-//! Events may be UTF-8, or anything else. The library's Unicode mode would take `\xc8` for a letter,
-//! and `.` would stop at a byte that is in no character. So those parts of an expression are rewritten.
+//! Events may be UTF-8, or anything else. An expression that has an escape such as `\xc8` is about bytes,
+//! and so are its `.` and `\b`. Any other is about characters, and a *stray* byte, which is in no character,
+//! counts as one that is no letter. The library cannot tell a stray byte from a part of a character. So it
+//! is shown each as 0xff, which is in none.
 
-use std::{convert::Infallible, fmt::Write};
+use std::{borrow::Cow, convert::Infallible, fmt::Write, ops::Range};
 
 use regex::bytes::{Regex, RegexBuilder};
+use regex_syntax::ast::AssertionKind::{EndLine, EndText, StartLine, StartText};
 use regex_syntax::ast::{self, Ast, ClassSetItem, Literal, Span};
 
 const EXPRESSION_BYTES_MAX: usize = 1024;
@@ -17,9 +20,21 @@ const CACHE_BYTES_MAX: usize = 2 << 20;
 /// a class's states is active at a time, so this holds for the expression with tiny classes in place of its own.
 const SKELETON_BYTES_MAX: usize = 128 << 10;
 
+#[derive(Clone, Debug)]
+pub struct Expression {
+    regex: Regex,
+    is_about_bytes: bool,
+    /// It has a `^` or a `$`, which mean the ends of an event.
+    pub(super) is_anchored: bool,
+}
+
 /// The parts of an expression that match one character or the edge of a word, in order.
 #[derive(Default)]
-struct Atoms(Vec<(Span, Names)>);
+struct Atoms {
+    all: Vec<(Span, Names)>,
+    has_byte_escape: bool,
+    has_anchor: bool,
+}
 
 /// What an atom names beyond ASCII.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,13 +42,12 @@ enum Names {
     Nothing,
     Characters,
     Bytes,
-    /// It is `\b`.
+    /// It is `\b`, or one of its kin.
     Boundary,
 }
 
-/// Compiles what a user has typed. `\xc8` is a byte. `.`, and any class that leaves out only some of
-/// ASCII, takes a character or else any byte beyond ASCII.
-pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Regex, String> {
+/// Compiles what a user has typed.
+pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Expression, String> {
     if written.len() > EXPRESSION_BYTES_MAX {
         return Err(format!("a regular expression may have {EXPRESSION_BYTES_MAX} bytes"));
     }
@@ -41,14 +55,17 @@ pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Regex, St
     let Ok(atoms) = ast::visit(&syntax, Atoms::default());
     let skeleton = atoms.replace_in(written, |_, _| "[02]".into());
     compile_within(SKELETON_BYTES_MAX, &skeleton, ignores_case)?;
-    let with_bytes = |atom: &str, names| match names {
-        // The library's Unicode `\b` takes a stray byte from 0x80 to 0xbf for a part of the letter before it.
-        Names::Boundary => format!("(?:{atom}|(?-u:{atom}))"),
-        Names::Bytes => format!("(?-u:{atom})"),
-        Names::Nothing if takes_letters_and_signs(atom) => format!(r"(?:{atom}|(?-u:[\x80-\xff]))"),
+    let is_about_bytes = atoms.has_byte_escape;
+    let rewritten = |atom: &str, names| match (names, is_about_bytes) {
+        (Names::Bytes | Names::Boundary, true) => format!("(?-u:{atom})"),
+        (Names::Nothing, true) if takes_stray_bytes(atom) => format!("(?-u:{atom})"),
+        (Names::Nothing | Names::Characters, false) if takes_stray_bytes(atom) => {
+            format!(r"(?:{atom}|(?-u:\xff))")
+        }
         _ => atom.into(),
     };
-    compile(&atoms.replace_in(written, with_bytes), ignores_case)
+    let regex = compile(&atoms.replace_in(written, rewritten), ignores_case)?;
+    Ok(Expression { regex, is_about_bytes, is_anchored: atoms.has_anchor })
 }
 
 pub(super) fn compile(written: &str, ignores_case: bool) -> Result<Regex, String> {
@@ -83,14 +100,57 @@ fn invalid(error: impl ToString) -> String {
     format!("the regular expression is not valid: {reason}")
 }
 
-fn takes_letters_and_signs(atom: &str) -> bool {
-    regex::Regex::new(atom).is_ok_and(|class| class.is_match("ü") && class.is_match("€"))
+fn takes_stray_bytes(class: &str) -> bool {
+    regex::Regex::new(class).is_ok_and(|class| class.is_match("\u{fffd}"))
+}
+
+impl Expression {
+    /// Of each match, the first group that took part in it, or else all of it.
+    pub fn values_in<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        let (shown, mut from) = (self.shown(bytes), 0);
+        std::iter::from_fn(move || {
+            let groups = self.regex.captures_at(&shown, (from <= shown.len()).then_some(from)?)?;
+            let whole = groups.get(0)?;
+            from = whole.end().max(whole.start() + 1);
+            Some(&bytes[groups.iter().skip(1).flatten().next().unwrap_or(whole).range()])
+        })
+    }
+
+    /// Those that begin at `from` or later, and do not overlap. They may be empty.
+    pub(super) fn matches_in<'a>(
+        &'a self,
+        bytes: &'a [u8],
+        mut from: usize,
+    ) -> impl Iterator<Item = Range<usize>> + 'a {
+        let shown = self.shown(bytes);
+        std::iter::from_fn(move || {
+            let found = self.regex.find_at(&shown, (from <= shown.len()).then_some(from)?)?.range();
+            from = found.end.max(found.start + 1);
+            Some(found)
+        })
+    }
+
+    pub(super) fn is_in(&self, bytes: &[u8]) -> bool {
+        self.regex.is_match(&self.shown(bytes))
+    }
+
+    fn shown<'a>(&self, bytes: &'a [u8]) -> Cow<'a, [u8]> {
+        if self.is_about_bytes || str::from_utf8(bytes).is_ok() {
+            return bytes.into();
+        }
+        let mut shown = Vec::with_capacity(bytes.len());
+        for chunk in bytes.utf8_chunks() {
+            shown.extend(chunk.valid().as_bytes());
+            shown.extend(chunk.invalid().iter().map(|_| 0xff));
+        }
+        shown.into()
+    }
 }
 
 impl Atoms {
     fn replace_in(&self, written: &str, replacement: impl Fn(&str, Names) -> String) -> String {
         let mut text = written.to_owned();
-        for &(Span { start, end }, names) in self.0.iter().rev() {
+        for &(Span { start, end }, names) in self.all.iter().rev() {
             let place = start.offset..end.offset;
             text.replace_range(place.clone(), &replacement(&written[place], names));
         }
@@ -107,19 +167,31 @@ impl ast::Visitor for Atoms {
     }
 
     fn visit_pre(&mut self, part: &Ast) -> Result<(), Infallible> {
+        if let Ast::Literal(literal) = part {
+            self.has_byte_escape |= literal.byte().is_some();
+        }
         let names = match part {
             Ast::Literal(literal) if Names::of(literal) == Names::Bytes => Names::Bytes,
             Ast::Dot(_) | Ast::ClassPerl(_) | Ast::ClassBracketed(_) => Names::Nothing,
             Ast::ClassUnicode(_) => Names::Characters,
-            Ast::Assertion(it) if it.kind == ast::AssertionKind::WordBoundary => Names::Boundary,
+            Ast::Assertion(it) if matches!(it.kind, StartLine | EndLine | StartText | EndText) => {
+                self.has_anchor = true;
+                return Ok(());
+            }
+            Ast::Assertion(_) => Names::Boundary,
             _ => return Ok(()),
         };
-        self.0.push((*part.span(), names));
+        self.all.push((*part.span(), names));
         Ok(())
     }
 
     fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), Infallible> {
-        let (_, names) = self.0.last_mut().expect("its class came first");
+        self.has_byte_escape |= match item {
+            ClassSetItem::Literal(literal) => literal.byte().is_some(),
+            ClassSetItem::Range(range) => range.end.byte().is_some(),
+            _ => false,
+        };
+        let (_, names) = self.all.last_mut().expect("its class came first");
         *names = (*names).max(match item {
             ClassSetItem::Literal(literal) => Names::of(literal),
             ClassSetItem::Range(range) => Names::of(&range.end),
@@ -161,10 +233,27 @@ mod tests {
             (r"\balice\b", b"\xa8customer\xa5alice\xa2id", b"alice"),
             (r"(?-u)^.", "ü".as_bytes(), b"\xc3"),
         ] {
-            let found = regular_expression(written, true).unwrap().find(event);
-            assert_eq!(found.map(|it| it.as_bytes()), Some(expected), "{written}");
+            let expression = regular_expression(written, true).unwrap();
+            assert_eq!(expression.values_in(event).next(), Some(expected), "{written}");
         }
         assert!(regular_expression(".{9999}", false).is_err());
+    }
+
+    #[test]
+    fn an_expression_counts_either_characters_or_bytes_and_knows_where_words_end() {
+        for (written, event, is_found) in [
+            ("to=[^;]{4};", "to=Köln;".as_bytes(), true),
+            ("to=[^;]{5};", "to=Köln;".as_bytes(), false),
+            ("to=.{4};", b"to=K\xf6ln;", true),
+            (r"^\x00.{3}alice", b"\0\0\xc3\xa9alice", true),
+            (r"^\x00.{2}alice", b"\0\0\xc3\xa9alice", false),
+            (r"\bller", "Müller".as_bytes(), false),
+            (r"\bÖl\b", b"\xa4ware\xa3\xc3\x96l\xa2id", true),
+            (r"ware\W", b"ware\xa3", true),
+        ] {
+            let expression = regular_expression(written, false).unwrap();
+            assert_eq!(expression.is_in(event), is_found, "{written}");
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ use super::{
 use crate::{Error, Recording, Side, index::Block};
 
 #[derive(Debug)]
-pub(super) struct LookBack {
+pub(crate) struct LookBack {
     recording: Recording,
     side: Side,
     /// The exact channels of each block of the index that has been decoded. Without them, each piece
@@ -25,13 +25,13 @@ pub(super) struct LookBack {
 }
 
 impl LookBack {
-    pub(super) fn new(recording: &Recording, side: Side) -> LookBack {
+    pub(crate) fn new(recording: &Recording, side: Side) -> LookBack {
         let channels = recording.outlines(side).map(|_| OnceLock::new()).collect();
         LookBack { recording: recording.clone(), side, channels }
     }
 
     /// The last `len` bytes before `position` of each of the `channels`, or as many as it has.
-    pub(super) fn tails(
+    pub(crate) fn tails(
         &self,
         position: u64,
         channels: impl Iterator<Item = Channel>,
