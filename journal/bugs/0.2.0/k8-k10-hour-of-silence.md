@@ -6,6 +6,11 @@
 
 **Cause.** Two constants, and a sample of 8,192 inputs.
 
-**Fix.** Silence ends only when a later run has the name. All of a silent run's addresses and ports count. **Open:** a recorder that has never reached the cluster. See [the rule](../../known-spans.md).
+**Fix.** Silence ends only [with proof](a2-namesake-ends-the-doubt.md). All of a silent run's addresses and ports count. See [the rule](../../known-spans.md).
 
-**Test.** `a_silent_run_stays_in_doubt_until_a_later_one_has_its_name`, `a_silent_run_is_in_doubt_at_an_address_that_it_had_only_in_its_middle`.
+**Open, with no fix possible.** Take a service that is not recorded, and the same service under a recorder that has never reached the cluster. The cluster holds the same bytes in both cases, so it must answer alike,
+and in the first `unrecorded` and `complete` are right. Only a list of the services that should be there could tell them apart, which is a new feature.
+
+**Open, by choice.** A call from an address that a long silent run never used looks the same as a customer's beside a dead host. To doubt it is to doubt every flow until the dead run is deleted.
+
+**Test.** `a_run_that_has_been_silent_for_hours_is_in_doubt_for_a_call_from_a_new_address` (expected to fail), `a_silent_run_stays_in_doubt_until_it_is_known_to_be_over`, `a_silent_run_is_in_doubt_at_an_address_that_it_had_only_in_its_middle`.

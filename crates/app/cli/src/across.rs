@@ -24,6 +24,7 @@ use crate::{
     local::{self, Local},
     many::{self, Labels, Run},
     output, progress,
+    sandbox::Sandbox,
     target::Target,
     words::counted,
 };
@@ -166,6 +167,11 @@ impl Site for Folders<'_> {
         take: &mut dyn FnMut(&Block) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.runtime.block_on(self.targets[&id].0.answer(query, self.local, take))
+    }
+
+    fn may_have_expired_sources(&self, id: RecordingId, query: &Query) -> anyhow::Result<bool> {
+        let sandbox = Sandbox { recording: &self.targets[&id].1, resources: &self.local.resources };
+        self.runtime.block_on(sandbox.may_have_expired_sources(query))
     }
 
     /// Each may use all the cores, and all the memory.

@@ -7,10 +7,12 @@ use std::path::Path;
 
 use anyhow::Context;
 use contrail_api::{Code, Crash, Variable};
-use contrail_engine::{Admission, Config, Engine, Inspection, InspectionError, Inspector, Site};
+use contrail_engine::{
+    Admission, Config, Engine, FindExpiredSources, Inspection, InspectionError, Inspector, Site,
+};
 use contrail_machine::{Address, InstructionCount, Span, Time};
 use contrail_node::{FindCrash, ListDecisions, LookUpCode, ReadVariable};
-use contrail_query::Policy;
+use contrail_query::{Policy, Query};
 use contrail_recording::{Check, ChunkHash, Recording};
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +121,10 @@ impl Sandbox<'_> {
         Ok(self.inspect_once(LookUpCode(places)).await?.0)
     }
 
+    pub(crate) async fn may_have_expired_sources(self, query: &Query) -> anyhow::Result<bool> {
+        self.inspect_once(FindExpiredSources::new(self.recording, query).await?).await
+    }
+
     /// Proves the whole recording sound. `progress` is told of each further count of instructions.
     pub(crate) async fn verify(self, progress: impl Fn(u64)) -> anyhow::Result<()> {
         let checks = self.recording.checks(self.resources.cores());
@@ -150,7 +156,7 @@ impl Sandbox<'_> {
         let config = Config { cache: None, ..self.resources.config()? };
         let engine = Engine::local(config, self.recording.clone(), None)?;
         let work = async {
-            // None of these follows taint, so any policy serves.
+            // None of these uses summaries, so any policy serves.
             let run =
                 engine.inspect(self.recording.id(), Policy::Table, inspections, Admission::Ask);
             let mut run = run.await.map_err(local::explain)?;

@@ -9,8 +9,8 @@ pub struct Newcomer {
     pub upload: UploadId,
     pub label: Label,
     pub started_unix_milliseconds: u64,
-    /// Set once a later run has its name. Silence proves nothing: its recorder may be cut off.
-    pub ended_unix_milliseconds: Option<u64>,
+    /// See [`Catalog::note_end`]. Neither silence nor a successor shows that: its recorder may be cut off.
+    pub over_by: Option<u64>,
 }
 
 impl Catalog {
@@ -22,19 +22,17 @@ impl Catalog {
                 continue;
             };
             let own = folders.iter().filter(|(_, other)| other.value.label.owner == label.owner);
-            let later = own.filter(|(_, other)| other.value.label.started() >= label.started());
-            let saved = later.filter_map(|(name, other)| other.value.entry(*name));
-            let namesakes = saved.filter(|other| other.requested_name() == label.name);
-            let replaced = namesakes.map(|other| other.label.started()).min();
+            let twins = own.filter(|(_, other)| other.value.label.started() == label.started());
+            let mut saved = twins.filter_map(|(name, other)| other.value.entry(*name));
             // A recorder that misses the reply to its first request begins a second upload.
-            if replaced == Some(label.started()) {
+            if saved.any(|other| other.requested_name() == label.name) {
                 continue;
             }
             newcomers.push(Newcomer {
                 upload: *upload,
                 label: label.clone(),
                 started_unix_milliseconds: label.started(),
-                ended_unix_milliseconds: replaced,
+                over_by: folder.value.over_by,
             });
         }
         Ok(newcomers)

@@ -98,6 +98,18 @@ impl Catalog {
         Ok(())
     }
 
+    /// Notes that the run's recorder, and so its service, was gone by `time`, in nanoseconds. Until then a
+    /// silent run may be serving. The caller has checked whose upload it is.
+    pub async fn note_end(&self, upload: UploadId, time: u64) -> Result<(), Error> {
+        for _ in 0..ATTEMPTS_MAX {
+            let folder = self.folder(upload).await?.filter(|it| it.value.over_by.is_none());
+            let Some(folder) = folder else { break };
+            let ended = Folder { over_by: Some(time), ..folder.value.clone() };
+            self.change([folder.unchanged()], [folder.replace(&ended)]).await?;
+        }
+        Ok(())
+    }
+
     /// Begins a claim's age again. It always writes, so that an expiry that is under way fails.
     /// `None` if the folder is no claim.
     pub(crate) async fn renew(&self, name: UploadId) -> Result<Option<Renewal>, Error> {

@@ -90,6 +90,8 @@ pub struct Entry {
     pub kept_from: InstructionCount,
     /// Set while the run can grow. Its newest length has all of its events up to this time.
     pub saved_until: Option<u64>,
+    /// See [`Catalog::note_end`](crate::Catalog::note_end).
+    pub over_by: Option<u64>,
 }
 
 /// What the catalog knows of one manifest, which is a run up to some length.
@@ -163,6 +165,9 @@ pub(crate) struct Folder {
     /// When its recorder last found that `newest` has all events, in nanoseconds by the recorder's clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) idle_at: Option<u64>,
+    /// When its recorder was found to be gone, by the same clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) over_by: Option<u64>,
     /// How many lengths the run may have before all of its owner's are counted again.
     #[serde(default)]
     pub(crate) lengths_allowed: u64,
@@ -457,6 +462,7 @@ impl Folder {
             aging_since: None,
             renewal: 0,
             idle_at: None,
+            over_by: None,
             lengths_allowed: 0,
             is_spooled: false,
             is_refused: false,
@@ -479,7 +485,15 @@ impl Folder {
         let (label, kept_from) = (self.label.clone(), self.past.kept_from);
         let last_time = self.newest.as_ref().and_then(|newest| Some(newest.times?.1));
         let saved_until = last_time.max(self.idle_at).filter(|_| self.can_grow());
-        Entry { folder: name, label, length, lasting: None, kept_from, saved_until }
+        Entry {
+            folder: name,
+            label,
+            length,
+            lasting: None,
+            kept_from,
+            saved_until,
+            over_by: self.over_by,
+        }
     }
 }
 

@@ -84,6 +84,7 @@ impl LocalServer {
         let entry = SavedRecording {
             fresh: None,
             saved_until: None,
+            over_by: None,
             started_unix_milliseconds: None,
             id: recording.id().to_string(),
             claim: String::new(),

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
 use contrail_api::{
     Big, ErrorCode, Idleness, KeepAlive, NewUpload, RetentionAdvice, SavedRecording,
+    unix_nanoseconds,
 };
 use contrail_client::{Client, Destination};
 use contrail_machine::InstructionCount;
@@ -155,13 +156,26 @@ impl Sender {
 
     /// Sends a leftover, and removes it. Gives `None` if its recorder had saved nothing.
     pub async fn send_all(mut self) -> Result<Option<SavedRecording>, Error> {
-        let Some(save) = self.spool.ledger().take_in_hand() else {
-            self.spool.remove();
-            return Ok(None);
+        // This process has the lock that the recorder held.
+        let end = Idleness { over_by: Some(Big(unix_nanoseconds())), ..Idleness::default() };
+        let save = self.spool.ledger().take_in_hand();
+        let saved = match save {
+            Some(save) => Some(self.send_or_mend(save, PartKind::Last).await?),
+            None => None,
         };
-        let saved = self.send_or_mend(save, PartKind::Last).await?;
+        if self.address.upload.is_some() && saved.as_ref().is_none_or(|it| it.is_unfinished()) {
+            self.report_end(end).await?;
+        }
         self.spool.remove();
-        Ok(Some(saved))
+        Ok(saved)
+    }
+
+    /// Without this, flows and searches could not tell a run that was killed from one that is cut off.
+    async fn report_end(&mut self, end: Idleness) -> Result<(), Error> {
+        if let (client, Some(upload)) = self.log_in().await? {
+            client.resume_upload(upload).report(end).await?;
+        }
+        Ok(())
     }
 
     /// Sends each length as it comes. Those that fall due meanwhile are sent as one, and interim saves go
@@ -268,7 +282,8 @@ impl Sender {
         if self.next_idle_report <= Instant::now() && self.spool.latest_event.is_within(self.shown)
         {
             self.next_idle_report = Instant::now() + IDLE_REPORT_PERIOD;
-            let idleness = Idleness { idle_at: Some(now), instructions: Some(Big(self.shown.0)) };
+            let instructions = Some(Big(self.shown.0));
+            let idleness = Idleness { idle_at: Some(now), instructions, over_by: None };
             _ = destination.report(idleness).await;
         }
     }

@@ -21,6 +21,7 @@
 mod course;
 mod excerpt;
 mod lead;
+mod origins;
 mod places;
 mod plan;
 mod position;
@@ -33,6 +34,7 @@ mod tuning;
 pub use course::Course;
 pub use excerpt::{Excerpt, Outline, Survey};
 pub use lead::Lead;
+pub use origins::may_draw_on_start;
 pub use places::Places;
 pub use plan::{Board, Order, Reason, Start, Step, instructions_due, next_step};
 pub use position::{Findings, Position, Progress};

@@ -1,6 +1,6 @@
 //! Inspections: whatever must run a guest and is not a query, such as tracing one leg of an explanation.
 //!
-//! The engine does not know what they are. The front names one and encodes it, the scheduler runs it
+//! The engine need not know what they are. The front names one and encodes it, the scheduler runs it
 //! as a task, and the executor looks the name up among its [`Inspector`]s. So an inspection has a
 //! sandbox, a reservation and a place in the order of tasks, and is cancelled and retried like any task.
 //!
@@ -19,7 +19,7 @@ use contrail_recording::{Recording, RecordingId, Replay};
 use contrail_scheduler::{Admission, Failure, Host, OutputKind, QueryId, TaskError, read_manifest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 
-use crate::{Engine, GraphState, Run, failure, jobs, stream::Followed};
+use crate::{Engine, FindExpiredSources, GraphState, Run, failure, jobs, stream::Followed};
 
 /// Its findings must be a pure function of itself and the recording, since a second attempt goes on
 /// from the byte that the first had reached.
@@ -73,6 +73,7 @@ pub struct HeldGraph {
 #[derive(Debug)]
 pub struct AsJson<T>(pub T);
 
+const OWN_INSPECTORS: &[Inspector] = &[Inspector::of::<FindExpiredSources>()];
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// An executor is not trusted, and must not make the front hold more than this.
 const FINDING_BYTES_MAX: usize = 8 << 20;
@@ -159,7 +160,8 @@ pub(crate) fn run(
 ) -> Result<(), TaskError> {
     let (name, request): (&str, _) =
         postcard::take_from_bytes(request).expect("the front is this program");
-    let inspector = inspectors.iter().find(|inspector| inspector.name == name);
+    let inspector =
+        inspectors.iter().chain(OWN_INSPECTORS).find(|inspector| inspector.name == name);
     let unknown = || Failure::Crashed(format!("an executor cannot {name}"));
     (inspector.ok_or_else(unknown)?.run)(request, recording, host).map_err(|error| error.0)
 }
@@ -260,6 +262,12 @@ impl<I> Findings<I> {
 impl From<contrail_recording::Error> for InspectionError {
     fn from(error: contrail_recording::Error) -> InspectionError {
         InspectionError(failure(error).into())
+    }
+}
+
+impl From<contrail_scout::Error> for InspectionError {
+    fn from(error: contrail_scout::Error) -> InspectionError {
+        InspectionError(error.into())
     }
 }
 

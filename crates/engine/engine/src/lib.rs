@@ -9,6 +9,7 @@ mod allowance;
 mod calls;
 mod child;
 mod driver;
+mod expired_sources;
 mod files;
 mod graph_cache;
 mod graph_reads;
@@ -59,6 +60,7 @@ use object_store::ObjectStore;
 
 pub use crate::{
     child::{serve, serve_with},
+    expired_sources::FindExpiredSources,
     files::{graph_folder, temporary_folder},
     graph_reads::GraphStatistics,
     graph_state::GraphState,

@@ -18,7 +18,6 @@ pub const SAVES_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const SAVES_POLL_PERIOD: Duration = Duration::from_millis(500);
 /// A run that has been silent for longer is not waited for.
 const SAVING_PAUSE_NANOSECONDS_MAX: u64 = 30_000_000_000;
-const OVERLAP_NANOSECONDS_MAX: u64 = 3_600_000_000_000;
 /// A run may be older than its known start: clocks differ, and some recorders only give the time of their upload.
 const LATE_START_NANOSECONDS_MAX: u64 = 3_600_000_000_000;
 
@@ -31,8 +30,8 @@ pub struct KnownSpan {
     pub expired: Option<Range>,
     /// When it may have had events that are not saved. That has no end unless the run is known to be over.
     pub unsaved: Option<Range>,
-    /// The hour after that, if it ends only because a later run took the name. The two may serve side by
-    /// side, as in a rolling deployment.
+    /// The rest of its life, if that ends only because a later run took the name. The two may serve side
+    /// by side, as in a rolling deployment.
     pub replaced: Option<Range>,
 }
 
@@ -78,10 +77,9 @@ impl KnownSpan {
         let events = events.map(|(Big(first), Big(last))| Range { first, last });
         let lacks = [claim.facts.kept_from.is_some(), claim.is_unfinished()];
         let span = KnownSpan::new(events, lacks, claim.lifetime(all));
-        let replaced_at = span.unsaved.map(|times| times.last).filter(|&time| time < u64::MAX);
-        let replaced = replaced_at
-            .map(|first| Range { first, last: first.saturating_add(OVERLAP_NANOSECONDS_MAX) });
-        KnownSpan { replaced, ..span }
+        let last = claim.known_end().unwrap_or(u64::MAX);
+        let replaced_at = span.unsaved.map(|times| times.last).filter(|&time| time < last);
+        KnownSpan { replaced: replaced_at.map(|first| Range { first, last }), ..span }
     }
 
     /// For a run of these `times` that has saved nothing.
@@ -148,19 +146,28 @@ impl SavedRecording {
         newest.map(|claim| claim.lifetime(all)).unwrap_or_default()
     }
 
-    /// A service that was started again under its name has ended its earlier run.
+    /// It ends when a later run takes the name, at the latest. [`KnownSpan::replaced`] has the rest.
     fn lifetime(&self, all: &[SavedRecording]) -> Lifetime {
-        let heard_at = [self.saved_until, self.last_time].iter().flatten().map(|it| it.0).max();
         let start = |other: &SavedRecording| match (other.facts.kept_from, other.first_time) {
             (None, Some(Big(first))) => first,
             _ => other.started(),
         };
         let namesakes = all.iter().filter(|it| self.is_unfinished() && it.is_namesake_of(self));
+        let later_starts = namesakes.map(start).filter(|&start| Some(start) > self.heard_at());
         Lifetime {
             began: Some(self.started()),
             idle_until: self.saved_until.map(|time| time.0),
-            over_by: namesakes.map(start).filter(|&start| Some(start) > heard_at).min(),
+            over_by: later_starts.chain(self.known_end()).min(),
         }
+    }
+
+    fn heard_at(&self) -> Option<u64> {
+        [self.saved_until, self.last_time].iter().flatten().map(|it| it.0).max()
+    }
+
+    /// A run that was heard from later was not over, and somebody had sent a copy of its spool.
+    fn known_end(&self) -> Option<u64> {
+        self.over_by.map(|time| time.0).filter(|&time| Some(time) > self.heard_at())
     }
 }
 
@@ -207,7 +214,7 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_run_stays_in_doubt_until_a_later_one_has_its_name() {
+    fn a_silent_run_stays_in_doubt_until_it_is_known_to_be_over() {
         let (names, from) = (Some("shop~*".into()), Some(Big(50 * HOUR)));
         let filter = RecordingFilter { names, from, ..RecordingFilter::default() };
         let gaps = |claims| {
@@ -219,6 +226,11 @@ mod tests {
         assert_eq!(gaps(vec![SavedRecording { saved_until: None, ..silent.clone() }]), told);
         assert_eq!(gaps(vec![silent.clone(), run("shop", 51, 60)]), told);
         assert_eq!(gaps(vec![silent.clone(), run("shop", 49, 60)]), told);
-        assert_eq!(gaps(vec![silent, run("shop", 48, 60)]), [""; 0]);
+        assert_eq!(gaps(vec![silent.clone(), run("shop", 3, 60)]), told);
+        let over_by = |hour| SavedRecording { over_by: Some(Big(hour * HOUR)), ..silent.clone() };
+        assert_eq!(gaps(vec![over_by(51), run("shop", 3, 60)]), told);
+        assert_eq!(gaps(vec![over_by(1), run("shop", 3, 60)]), told);
+        assert_eq!(gaps(vec![over_by(49), run("shop", 48, 60)]), [""; 0]);
+        assert_eq!(gaps(vec![over_by(49)]), [""; 0]);
     }
 }

@@ -53,6 +53,9 @@ pub struct SavedRecording {
     /// is the time of the last, unless the recorder has reported since that the run is idle.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saved_until: Option<Big>,
+    /// In a list, for a run that was cut short: its recorder is known to have been gone by this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub over_by: Option<Big>,
 }
 
 /// A length whose ID stays good for about two minutes, or far longer once a request has named it.
@@ -148,8 +151,8 @@ pub struct Newcomer {
     pub labels: BTreeMap<String, String>,
     /// In nanoseconds since 1970.
     pub started: Big,
-    /// When a later run got its name.
-    pub replaced: Option<Big>,
+    /// Its recorder is known to have been gone by this time.
+    pub over_by: Option<Big>,
 }
 
 impl From<Vec<SavedRecording>> for RecordingList {
@@ -163,7 +166,7 @@ impl Newcomer {
 
     /// When it may have had events.
     pub fn times(&self) -> Range {
-        Range { first: self.started.0, last: self.replaced.map_or(u64::MAX, |time| time.0) }
+        Range { first: self.started.0, last: self.over_by.map_or(u64::MAX, |time| time.0) }
     }
 }
 
@@ -231,13 +234,15 @@ pub struct Upload {
     pub takes_tails: bool,
 }
 
-/// What a recorder says with a heartbeat, if the cluster has all of its run's events.
+/// What a heartbeat says of the times at which its run had no events.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Idleness {
     /// Up to this time, in nanoseconds since 1970, the run had no event beyond its first `instructions`.
     pub idle_at: Option<Big>,
     pub instructions: Option<Big>,
+    /// From whoever sends a spool that its recorder has left: the run had stopped by this time.
+    pub over_by: Option<Big>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

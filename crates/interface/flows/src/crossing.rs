@@ -3,29 +3,24 @@
 //! A byte crosses to the one at the same offset of the other end's stream, but only if the two events
 //! that hold them are equal wherever they overlap.
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
 use contrail_api::{Direction, Fate};
 use contrail_machine::{Channel, Event, Position};
-use contrail_query::{Grain, Range, Selector, Term};
+use contrail_query::{Grain, Range};
 use contrail_recording::{
-    ARGUMENTS_CHANNEL, CONTROL_CHANNEL, Connection, Ending, Legend, PlacedEvent, Recording, Side,
-    StreamOffsets, identities,
+    ARGUMENTS_CHANNEL, Connection, Ending, Legend, PlacedEvent, Recording, Side, StreamOffsets,
+    identities,
 };
 
-use crate::address_book::AddressBook;
 use crate::flow::{Parts, is_in_doubt, without};
 use crate::pairing::{End, Pairing, pair};
-use crate::{Scope, Service, Site, far_side, near_side, with_skew};
+use crate::suspects::{Suspect, Suspects};
+use crate::{Scope, Site, far_side, near_side, with_skew};
 
 const BATCH_EVENTS: usize = 1 << 14;
 /// Pairings and counts are forgotten beyond this many connections.
 const REMEMBERED_CONNECTIONS_MAX: usize = 1 << 15;
-/// So many recordings are named for one connection, of those that may lack its other end.
-const SUSPECTS_MAX: usize = 8;
-/// How long a service may take over the clients that have waited for it.
-const ACCEPTING_NANOSECONDS_MAX: u64 = 1_000_000_000;
 const HASHED_BYTES_AT_ONCE: u64 = 1 << 20;
 
 pub(crate) struct Crossings<'a, S> {
@@ -34,9 +29,7 @@ pub(crate) struct Crossings<'a, S> {
     /// By service and channel.
     pairings: HashMap<(usize, Channel), (Connection, Pairing)>,
     offsets: HashMap<(usize, Side), StreamOffsets>,
-    /// By service: whether its run may announce connections at all.
-    has_addresses: HashMap<usize, bool>,
-    addresses: AddressBook<'a, S>,
+    suspects: Suspects<'a, S>,
 }
 
 /// An event of the far side, and the positions of its bytes that the flow has newly reached.
@@ -69,9 +62,8 @@ struct Overlap {
 
 impl<'a, S: Site> Crossings<'a, S> {
     pub(crate) fn new(site: &'a S, scope: &'a Scope) -> Crossings<'a, S> {
-        let (pairings, offsets, has_addresses) = Default::default();
-        let addresses = AddressBook::new(site, scope);
-        Crossings { site, scope, pairings, offsets, has_addresses, addresses }
+        let (pairings, offsets) = Default::default();
+        Crossings { site, scope, pairings, offsets, suspects: Suspects::new(site, scope) }
     }
 
     /// Gives each of these bytes of a service its fate in `parts`. The bytes that they cross to are
@@ -89,7 +81,7 @@ impl<'a, S: Site> Crossings<'a, S> {
             }
             let Batch { events: batch, has_lost_openings } = self.next_batch(service, &mut runs)?;
             let mut by_destination = BTreeMap::<usize, Vec<_>>::new();
-            let mut suspects = HashMap::new();
+            let suspects = self.suspects_of(service, &batch)?;
             for reached in batch {
                 match self.pairings.get(&(service, reached.event.channel)) {
                     Some(&(own, Ok(other))) => {
@@ -98,20 +90,12 @@ impl<'a, S: Site> Crossings<'a, S> {
                             .or_default()
                             .push((reached, own, other));
                     }
-                    Some(&(_, Err(Fate::Ambiguous))) => {
-                        self.end(parts, service, Fate::Ambiguous, &reached)
-                    }
                     Some(&(connection, Err(fate))) => {
-                        let suspects = match suspects.entry(connection.channel) {
-                            Entry::Occupied(known) => known.into_mut(),
-                            Entry::Vacant(slot) => {
-                                slot.insert(self.suspects(End { service, connection }, fate)?)
-                            }
-                        };
+                        let suspects = suspects.get(&connection.channel).map_or(&[][..], |it| it);
                         if suspects.is_empty() {
                             self.end(parts, service, fate, &reached);
                         }
-                        for &mut (fate, other) in suspects {
+                        for &(fate, other) in suspects {
                             parts.add(service, fate, other, &reached.positions);
                         }
                     }
@@ -158,7 +142,7 @@ impl<'a, S: Site> Crossings<'a, S> {
         *runs = without(runs, &[Range { first: 0, last: done.unwrap_or(u64::MAX) }]);
 
         let unpaired = Vec::from_iter(unpaired.into_values());
-        let pairings = pair(self.site, self.scope, &mut self.addresses, &unpaired)?;
+        let pairings = pair(self.site, self.scope, &mut self.suspects.addresses, &unpaired)?;
         for (&end, pairing) in unpaired.iter().zip(pairings) {
             self.pairings.insert((service, end.connection.channel), (end.connection, pairing));
             if let Ok(End { service, connection }) = pairing {
@@ -168,98 +152,18 @@ impl<'a, S: Site> Crossings<'a, S> {
         Ok(Batch { events: batch, has_lost_openings })
     }
 
-    /// The services that may have been at the other end though their recordings lack it, and why.
-    /// `None` stands for the runs that have no recording yet.
-    fn suspects(
+    /// For the connections of these events that have no other end, and are not ambiguous.
+    fn suspects_of(
         &mut self,
-        end: End,
-        unpaired: Fate,
-    ) -> Result<Vec<(Fate, Option<usize>)>, S::Error> {
-        let (scope, opened, mut suspects) = (self.scope, end.connection.opening.time.0, Vec::new());
-        let has_opening = |times: Option<Range>| times.is_some_and(|it| it.contains(opened));
-        for (other, service) in scope.services.iter().enumerate() {
-            if other == end.service || suspects.len() >= SUSPECTS_MAX {
-                continue;
-            }
-            let may_be_unsaved = has_opening(service.unsaved)
-                || (has_opening(service.silent) && self.may_be_at(other, end.connection)?)
-                || (has_opening(service.replaced) && self.may_have_served_on(other, end)?)
-                || self.may_have_left_in_backlog(other, end)?;
-            for (fate, may_lack) in
-                [(Fate::Unsaved, may_be_unsaved), (Fate::Expired, has_opening(service.expired))]
-            {
-                if may_lack && self.has_addresses(other)? {
-                    suspects.push((fate, Some(other)));
-                }
-            }
-        }
-        if scope.newcomers.iter().any(|times| times.contains(opened)) {
-            suspects.push((Fate::Unsaved, None));
-        }
-        if suspects.is_empty() && unpaired == Fate::Unrecorded && end.connection.dialled {
-            for other in end.contemporaries(scope) {
-                let listeners = self.addresses.usual(other)?.listeners();
-                if listeners.contains(&end.connection.peer) && suspects.len() < SUSPECTS_MAX {
-                    suspects.push((Fate::Missing, Some(other)));
-                }
-            }
-        }
-        Ok(suspects)
-    }
-
-    /// Whether the service may be the connection's peer. It may listen at addresses that no client has used.
-    fn may_be_at(&mut self, service: usize, connection: Connection) -> Result<bool, S::Error> {
-        let (own, Connection { peer, dialled, .. }) = (self.addresses.all(service)?, connection);
-        let has_port = || own.listeners().iter().any(|it| it.port() == peer.port());
-        Ok(own.may_include(peer.ip()) || (dialled && has_port()))
-    }
-
-    /// Whether a replaced run may be the peer. After a restart on one host, the other clients on that host
-    /// must not be in doubt.
-    fn may_have_served_on(&mut self, replaced: usize, end: End) -> Result<bool, S::Error> {
-        let (scope, Connection { peer, dialled, .. }) = (self.scope, end.connection);
-        let (own, host) = (self.addresses.usual(replaced)?, peer.ip());
-        if dialled || !own.includes(host) {
-            return Ok(dialled && own.listeners().contains(&peer));
-        }
-        for other in end.contemporaries(scope).filter(|&it| scope.services[it].replaced.is_none()) {
-            if self.addresses.usual(other)?.includes(host) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// Whether a run that was over when the connection was accepted may have dialled it before that.
-    fn may_have_left_in_backlog(&mut self, ended: usize, end: End) -> Result<bool, S::Error> {
-        let (Service { unsaved, silent, .. }, Connection { peer, local, dialled, opening, .. }) =
-            (self.scope.services[ended], end.connection);
-        let over_by = silent.or(unsaved).map(|times| times.last);
-        let Some(over_by) = over_by.filter(|&time| !dialled && time < opening.time.0) else {
-            return Ok(false);
-        };
-        let is_one_host = peer.ip() == local.ip() || peer.ip().is_loopback();
-        let first = if is_one_host { over_by } else { with_skew(Range::only(over_by)).last };
-        // A service accepts its clients whenever it takes notices.
-        let time = Range { first, last: opening.time.0.saturating_sub(ACCEPTING_NANOSECONDS_MAX) };
-        let term =
-            Term { time, channels: Range::only(CONTROL_CHANNEL.0.into()), ..Term::EVERYTHING };
-        let notices = Selector { terms: Vec::from_iter((time.first <= time.last).then_some(term)) };
-        let has_looked_since = first <= self.scope.services[end.service].times.first || {
-            let recording = self.scope.open(self.site, end.service)?;
-            recording.events(Side::Inputs, &notices).next().transpose()?.is_some()
-        };
-        Ok(!has_looked_since && self.addresses.usual(ended)?.may_include(peer.ip()))
-    }
-
-    fn has_addresses(&mut self, service: usize) -> Result<bool, S::Error> {
-        if let Entry::Vacant(slot) = self.has_addresses.entry(service) {
-            let recording = self.scope.open(self.site, service)?;
-            // Only its first output tells, which may be yet to come, or have expired.
-            let is_unknown = recording.facts().outputs == 0 || recording.start().outputs > 0;
-            slot.insert(is_unknown || Legend::new(&recording).speaks_protocol()?);
-        }
-        Ok(self.has_addresses[&service])
+        service: usize,
+        batch: &[Reached],
+    ) -> Result<HashMap<Channel, Vec<Suspect>>, S::Error> {
+        let unpaired = batch.iter().filter_map(|Reached { event, .. }| {
+            let &(connection, pairing) = self.pairings.get(&(service, event.channel))?;
+            let fate = pairing.err().filter(|&fate| fate != Fate::Ambiguous)?;
+            Some((event.channel, (End { service, connection }, fate)))
+        });
+        self.suspects.of(&unpaired.collect(), batch.last().map_or(0, |last| last.event.time.0))
     }
 
     fn place(
@@ -331,11 +235,11 @@ impl<'a, S: Site> Crossings<'a, S> {
 
     /// Whether the rest of the destination's run may have the bytes of an event that its recording lacks.
     fn may_come_later(&self, destination: usize, event: &Event) -> bool {
-        let Service { times, unsaved, gaps, .. } = self.scope.services[destination];
-        let in_doubt = unsaved.unwrap_or(with_skew(Range::only(times.last)));
+        let (service, time) = (self.scope.services[destination], event.time.0);
+        let is_near_its_end = time >= with_skew(Range::only(service.times.last)).first;
         self.scope.direction == Direction::Sources
-            || !gaps.is_empty()
-            || event.time.0 >= in_doubt.first
+            || service.may_lack_events_from(time)
+            || (service.unsaved.is_none() && is_near_its_end)
     }
 
     /// Those that hold a reached byte, in the order of the destination's events.

@@ -64,6 +64,7 @@ pub(crate) struct PartKey {
 }
 
 impl Flow {
+    /// It has no gaps yet.
     pub(crate) fn of(scope: &Scope, parts: Vec<(PartKey, Vec<Range>)>) -> Flow {
         let id = |service: usize| scope.services[service].recording;
         let part = |(PartKey { service, fate, into }, runs)| Part {
@@ -76,15 +77,16 @@ impl Flow {
         let mut recordings =
             Vec::from_iter([id(0)].into_iter().chain(parts.iter().map(|it| it.recording)));
         recordings.dedup();
-        let entered = scope.services.iter().filter(|it| recordings.contains(&it.recording));
-        let gaps = entered.filter(|it| !it.gaps.is_empty()).map(|it| (it.recording, it.gaps));
-        let gaps = gaps.collect();
         for named in parts.iter().filter_map(|part| part.into) {
             if !recordings.contains(&named) {
                 recordings.push(named);
             }
         }
-        Flow { direction: scope.direction, recordings, parts, gaps }
+        Flow { direction: scope.direction, recordings, parts, gaps: Vec::new() }
+    }
+
+    pub(crate) fn has_entered(&self, recording: RecordingId) -> bool {
+        self.recordings[0] == recording || self.parts.iter().any(|it| it.recording == recording)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -129,7 +131,7 @@ impl Flow {
         let last = last.filter(|row| row.sink == OUTLINE_SINK).ok_or(malformed)?;
         let flow = Flow::of(scope, lines.map(part).collect::<Option<_>>().ok_or(malformed)?);
         let outline = Outline::from_set(&last.sources, &flow).ok_or(malformed)?;
-        Ok((flow, outline))
+        Ok((Flow { gaps: outline.gaps.clone(), ..flow }, outline))
     }
 
     pub fn parts_for_api(&self) -> Vec<FlowPart> {

@@ -1,6 +1,6 @@
 //! The rounds of queries that take a flow through the services.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use contrail_api::{Direction, Fate};
@@ -12,7 +12,7 @@ use contrail_views::Ends;
 use crate::crossing::Crossings;
 use crate::flow::{Flow, Parts, union, without};
 use crate::side_by_side::side_by_side;
-use crate::{Error, FLOW_BYTES_MAX, Scope, Site, near_side};
+use crate::{Error, FLOW_BYTES_MAX, Scope, Service, Site, near_side};
 
 /// A value that a service reads, changes and stores again for each request crosses twice for each.
 const ROUNDS_MAX: usize = 256;
@@ -37,7 +37,18 @@ pub fn follow<S: Site>(site: &S, scope: &Scope, mut first_query: Query) -> Resul
     let (policy, mut steps) = (scope.policy, vec![Step { service: 0, query: first_query }]);
     // The far side's bytes that have had their turn to cross.
     let mut reached = BTreeMap::<usize, Vec<Range>>::new();
+    // The services whose expired parts the flow may go on in.
+    let mut needs_expired = BTreeSet::new();
     for round in 1.. {
+        for Step { service, query } in &steps {
+            let Service { recording, gaps, .. } = scope.services[*service];
+            if gaps.expired_before.is_some()
+                && !needs_expired.contains(service)
+                && site.may_have_expired_sources(recording, query)?
+            {
+                needs_expired.insert(*service);
+            }
+        }
         let (is_about_outputs, mut arrivals) =
             (steps[0].query.observed == Observed::Outputs, Parts::default());
         let held = parts.memory_bytes()
@@ -74,7 +85,14 @@ pub fn follow<S: Site>(site: &S, scope: &Scope, mut first_query: Query) -> Resul
             break;
         }
     }
-    Ok(Flow::of(scope, parts.into_runs()))
+    let mut flow = Flow::of(scope, parts.into_runs());
+    for (place, &Service { recording, mut gaps, .. }) in scope.services.iter().enumerate() {
+        gaps.expired_before.take_if(|_| !needs_expired.contains(&place));
+        if !gaps.is_empty() && flow.has_entered(recording) {
+            flow.gaps.push((recording, gaps));
+        }
+    }
+    Ok(flow)
 }
 
 pub(crate) fn hold<S: Site>(site: &S, bytes: u64) -> Result<(), S::Error> {

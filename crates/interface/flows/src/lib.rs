@@ -9,6 +9,7 @@
 //! One machine and a cluster differ only in their [`Site`]. All calls block.
 
 mod address_book;
+mod beginnings;
 mod crossing;
 mod flow;
 mod follow;
@@ -17,6 +18,8 @@ mod pairing;
 mod service;
 mod side_by_side;
 mod summary;
+mod suspects;
+mod translation;
 
 use contrail_api::Direction;
 use contrail_query::sets::{Block, Malformed};
@@ -69,6 +72,13 @@ pub trait Site: Sync {
         query: &Query,
         take: &mut dyn FnMut(&Block) -> Result<(), Self::Error>,
     ) -> Result<(), Self::Error>;
+
+    /// False only if no input that has expired can have reached the query's sinks.
+    fn may_have_expired_sources(
+        &self,
+        recording: RecordingId,
+        query: &Query,
+    ) -> Result<bool, Self::Error>;
 
     fn queries_at_once(&self) -> usize;
 

@@ -1,6 +1,6 @@
 //! What a flow's summary needs of its recordings. It is stored with the flow, since they may expire first.
 
-use contrail_api::{Big, EventGroup, Fate, Grouping, KeptFrom, RecordingName};
+use contrail_api::{Big, EventGroup, Fate, Gaps, Grouping, KeptFrom, RecordingName};
 use contrail_query::{Grain, Range};
 use contrail_recording::{Ending, Error, Recording, RecordingId};
 use contrail_views::{Involved, Sifting};
@@ -20,6 +20,8 @@ pub struct Outline {
     pub recordings: Vec<RecordingName>,
     /// One for each of [`Flow::legs`].
     pub(crate) tallies: Vec<Tally>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) gaps: Vec<(RecordingId, Gaps)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +62,7 @@ impl Outline {
         Ok(Outline {
             recordings: side_by_side(&flow.recordings, READS_AT_ONCE, describe)?,
             tallies: side_by_side(&Vec::from_iter(flow.legs()), READS_AT_ONCE, tally)?,
+            gaps: flow.gaps.clone(),
         })
     }
 

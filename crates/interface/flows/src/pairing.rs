@@ -9,15 +9,15 @@
 //! saw opened much later than its peer did. But TCP has only one connection at a time between two addresses.
 //! So if both services have equally many of such a kind, they are paired in their order.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use contrail_api::Fate;
-use contrail_machine::{Channel, Event};
-use contrail_query::{Range, RunSet, Selector, Term};
-use contrail_recording::{Addresses, Connection, Side};
+use contrail_query::Range;
+use contrail_recording::{Addresses, Connection};
 
 use crate::address_book::AddressBook;
+use crate::beginnings::Beginnings;
 use crate::side_by_side::side_by_side;
 use crate::{SKEW_NANOSECONDS, Scope, Site, with_skew};
 
@@ -28,8 +28,6 @@ const FOUND_MAX: usize = 1 << 17;
 const CANDIDATES_MAX: usize = 16;
 /// The beginnings of so many connections, and of those that they meet, are held at once.
 const CONTESTED_AT_ONCE: usize = 1024;
-/// How much of each direction tells apart connections with the same addresses.
-const BEGINNING_BYTES: usize = 1024;
 /// A set of runs needs room for the number after each.
 const ANY_TIME: Range = Range { first: 0, last: u64::MAX - 1 };
 
@@ -50,9 +48,6 @@ struct Found {
     /// Some were left out, so nothing is known to be the only one.
     is_cut: bool,
 }
-
-/// The first bytes that some connections read and wrote soon after their openings, by service and channel.
-struct Beginnings(HashMap<(usize, Channel), [Vec<u8>; 2]>);
 
 /// One for each of the `ends`.
 pub(crate) fn pair<S: Site>(
@@ -82,7 +77,7 @@ pub(crate) fn pair<S: Site>(
         for (&place, kind) in places.iter().zip(kinds) {
             pairings[place] = match found.is_cut {
                 true => Err(Fate::Ambiguous),
-                false => beginnings.pair_in_order(ends[place], kind).unwrap_or(pairings[place]),
+                false => pair_in_order(&beginnings, ends[place], kind).unwrap_or(pairings[place]),
             };
         }
     }
@@ -228,76 +223,29 @@ impl End {
             .filter(move |&it| scope.services[it].known_times().overlaps(times))
     }
 
-    fn opened(&self) -> u64 {
+    pub(crate) fn opened(&self) -> u64 {
         self.connection.opening.time.0
     }
 
     /// When its other end may have been opened.
-    fn window(&self) -> Range {
+    pub(crate) fn window(&self) -> Range {
         with_skew(Range::only(self.opened()))
     }
 }
 
-impl Beginnings {
-    /// In one pass over each side of each service.
-    fn read<S: Site>(
-        site: &S,
-        scope: &Scope,
-        ends: impl Iterator<Item = End>,
-    ) -> Result<Beginnings, S::Error> {
-        let mut windows = BTreeMap::<usize, HashMap<Channel, Range>>::new();
-        for end in ends {
-            windows.entry(end.service).or_default().insert(end.connection.channel, end.window());
-        }
-        let mut beginnings = HashMap::<_, [Vec<u8>; 2]>::new();
-        for (service, windows) in windows {
-            let (recording, mut spans) = (scope.open(site, service)?, RunSet::default());
-            windows.values().for_each(|&window| spans.add(&[window]));
-            let term = |time| Term { time, ..Term::EVERYTHING };
-            let selector = Selector { terms: spans.into_runs().into_iter().map(term).collect() };
-            for (direction, side) in [Side::Inputs, Side::Outputs].into_iter().enumerate() {
-                let mut reader = recording.event_bytes(side);
-                for event in recording.events(side, &selector) {
-                    let Event { channel, time, position, len, .. } = event?;
-                    if windows.get(&channel).is_some_and(|window| window.contains(time.0)) {
-                        let bytes =
-                            &mut beginnings.entry((service, channel)).or_default()[direction];
-                        if let room @ 1.. = BEGINNING_BYTES - bytes.len() {
-                            bytes.extend(reader.read(position, len.min(room as u32))?);
-                        }
-                    }
-                }
-            }
-        }
-        Ok(Beginnings(beginnings))
-    }
-
-    /// `None` if none of the `others` agrees with `end`.
-    fn pair_in_order(&self, end: End, [own, others]: [Vec<End>; 2]) -> Option<Pairing> {
-        self.agreeing(end, others.clone()).first()?;
-        let is_of_one_service = |ends: &[End]| ends.iter().all(|it| it.service == ends[0].service);
-        let pairs = || own.iter().copied().zip(others.iter().copied());
-        let is_certain = own.len() == others.len()
-            && is_of_one_service(&own)
-            && is_of_one_service(&others)
-            && pairs().all(|(one, other)| !self.agreeing(one, vec![other]).is_empty());
-        let pair = pairs().find(|&(one, _)| is_certain && one == end);
-        Some(pair.map(|(_, other)| other).ok_or(Fate::Ambiguous))
-    }
-
-    /// Those of `others` that began to read what `end` wrote, and to write what it read.
-    fn agreeing(&self, end: End, mut others: Vec<End>) -> Vec<End> {
-        let agree = |one: &[u8], other: &[u8]| one.starts_with(other) || other.starts_with(one);
-        let [read, written] = self.of(end);
-        others.retain(|&other| {
-            let [read_there, written_there] = self.of(other);
-            agree(read, written_there) && agree(written, read_there)
-        });
-        others
-    }
-
-    fn of(&self, end: End) -> [&[u8]; 2] {
-        let found = self.0.get(&(end.service, end.connection.channel));
-        found.map_or([&[]; 2], |[read, written]| [read, written])
-    }
+/// `None` if none of the `others` agrees with `end`.
+fn pair_in_order(
+    beginnings: &Beginnings,
+    end: End,
+    [own, others]: [Vec<End>; 2],
+) -> Option<Pairing> {
+    others.iter().find(|&&other| beginnings.agree(end, other))?;
+    let is_of_one_service = |ends: &[End]| ends.iter().all(|it| it.service == ends[0].service);
+    let pairs = || own.iter().copied().zip(others.iter().copied());
+    let is_certain = own.len() == others.len()
+        && is_of_one_service(&own)
+        && is_of_one_service(&others)
+        && pairs().all(|(one, other)| beginnings.agree(one, other));
+    let pair = pairs().find(|&(one, _)| is_certain && one == end);
+    Some(pair.map(|(_, other)| other).ok_or(Fate::Ambiguous))
 }

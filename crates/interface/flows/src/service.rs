@@ -63,12 +63,13 @@ impl Service {
         Service { recording, times, can_grow, unsaved, silent, replaced, expired, gaps }
     }
 
-    /// For a run whose name a later one has taken. If it was heard from after that, nothing shows when it
-    /// ended, but it has probably been stopped since.
+    /// For a run whose name a later one has taken. If it was heard from after that, it has probably
+    /// been stopped since.
     pub fn superseded(self) -> Service {
         match self.unsaved.filter(|_| self.replaced.is_none()) {
             Some(unsaved) => {
-                Service { unsaved: None, silent: Some(Range { last: u64::MAX, ..unsaved }), ..self }
+                let last = self.silent.unwrap_or(unsaved).last;
+                Service { unsaved: None, silent: Some(Range { last, ..unsaved }), ..self }
             }
             None => self,
         }
@@ -78,6 +79,12 @@ impl Service {
     pub(crate) fn known_times(&self) -> Range {
         let idle_until = self.unsaved.or(self.silent).map_or(0, |times| times.first);
         Range { last: self.times.last.max(idle_until), ..self.times }
+    }
+
+    /// Whether its run may have had an event at this time or later that the flow needs, and that is not saved.
+    pub(crate) fn may_lack_events_from(&self, time: u64) -> bool {
+        self.gaps.unsaved_after.is_some()
+            || self.unsaved.or(self.silent).is_some_and(|it| time >= it.first)
     }
 
     pub(crate) fn may_have_run_in(&self, times: Range) -> bool {

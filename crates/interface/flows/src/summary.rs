@@ -38,7 +38,7 @@ pub type Totals = Involved;
 
 impl Flow {
     pub fn summary(&self, policy: Policy, outline: Outline) -> FlowSummary {
-        let Outline { recordings: names, tallies } = outline;
+        let Outline { recordings: names, tallies, .. } = outline;
         let leg = |(part, tally)| self.leg(part, tally, &names);
         let mut legs = Vec::from_iter(self.legs().zip(tallies).map(leg));
         legs.sort_by(|one, other| {
@@ -202,6 +202,9 @@ fn tell(leg: &FlowLeg, side: Side) -> String {
             "on channels whose addresses were not recorded. They were NOT FOLLOWED".into()
         }
         Fate::Unrecorded => leaves("the other end is unrecorded, left out, or not yours to read"),
+        Fate::Ambiguous if leg.into_name.is_some() => stops(format!(
+            "a connection of {other} has the same first bytes, but other addresses, as behind an address translator"
+        )),
         Fate::Ambiguous => stops("several recorded connections fit".into()),
         Fate::Differs => stops("the other end's recording has other bytes".into()),
         Fate::Missing if leg.in_doubt => {

@@ -38,6 +38,12 @@ impl Site for Recorded {
         sets::from_text(canonical_text(&rows).as_bytes())?.iter().try_for_each(take)
     }
 
+    fn may_have_expired_sources(&self, id: RecordingId, query: &Query) -> anyhow::Result<bool> {
+        let (guest, recording) = &self.0[self.place(id)];
+        let rows = pass(guest, &Query { sources: Selector::everything(), ..query.clone() });
+        Ok(rows.iter().any(|row| row.sources[0].first < recording.start().input_bytes))
+    }
+
     fn queries_at_once(&self) -> usize {
         2
     }
@@ -126,10 +132,11 @@ impl Recorded {
         demand.service(recording.id(), futures::executor::block_on(span).unwrap(), None)
     }
 
-    /// Like `fates_of_sinks` for a socket of service 0, with only one `other` service.
-    fn fates_beside(&self, other: Service, socket: Socket) -> Vec<(usize, Fate, u64)> {
+    /// Like `fates_of_sinks` for a socket of service 0, with only these `others`.
+    fn fates_beside(&self, others: &[Service], socket: Socket) -> Vec<(usize, Fate, u64)> {
         let front = Service::new(self.0[0].1.id(), Range::ALL);
-        let scope = Scope::new(Direction::Sinks, Policy::Data, Range::ALL, front, [other]).unwrap();
+        let scope =
+            Scope::new(Direction::Sinks, Policy::Data, Range::ALL, front, others.to_vec()).unwrap();
         let query = scope.first_query(Query { sources: on(socket), ..Query::default() }).unwrap();
         self.fates(&follow(self, &scope, query).unwrap())
     }
@@ -458,14 +465,20 @@ fn a_flow_back_into_a_run_whose_start_has_expired_is_complete_only_from_what_tha
     system.receive(client, b"tea?", Route::to(near));
     system.read(far, 4, Route { slot: 1, mixing: Mixing::Swap, ..Route::to(far) });
     system.read(near, 4, Route::to(client));
+    let echoed = system.accept(0, "192.0.2.2:4000");
+    let [near, far] = system.connect(0, 1, 5021);
+    system.receive(echoed, b"echo", Route::to(near));
+    system.read(far, 4, Route::to(far));
+    system.read(near, 4, Route::to(echoed));
     for trimmed in [0, 1] {
         let mut site = Recorded::new(system.guests());
         site.expire_first_half(trimmed);
-        let is_complete_from = |first| {
+        let is_complete_from = |client, first| {
             let query = Query { sinks: on(client), ..Query::default() };
             site.follow(0, Direction::Sources, query, Range { first, last: u64::MAX }).is_complete()
         };
-        assert!(!is_complete_from(0) && is_complete_from(asked_at));
+        assert!(!is_complete_from(client, 0) && is_complete_from(client, asked_at));
+        assert!(is_complete_from(echoed, 0));
     }
 }
 
@@ -490,21 +503,90 @@ fn a_run_that_serves_on_beside_its_successor_stays_in_doubt_at_its_own_addresses
     for (socket, fate) in
         [(client, Fate::Unsaved), (caller, Fate::Unsaved), (stranger, Fate::Unrecorded)]
     {
-        assert_eq!(site.fates_beside(back, socket), [(0, fate, 4)]);
+        assert_eq!(site.fates_beside(&[back], socket), [(0, fate, 4)]);
     }
+}
+
+/// From service 0 to service 1, which sees it opened so many seconds later.
+fn connect_through_translator(system: &mut System, stall: u64) -> [Socket; 2] {
+    let address = |text: &str| text.parse().unwrap();
+    let near = system.open(0, "connected", address("10.96.0.9:80"), address("10.0.0.1:5000"));
+    system.wait(stall);
+    [near, system.open(1, "open", address("10.0.0.254:61000"), address("10.0.0.2:7000"))]
 }
 
 #[test]
 fn a_flow_through_an_address_translator_crosses_or_is_not_complete() {
-    let (mut system, address) = (System::with_services(2), |text: &str| text.parse().unwrap());
+    for (stall, first_use, arrived, fate) in [
+        (0, 0, b"card", Fate::Ambiguous),
+        (300, 0, b"card", Fate::Ambiguous),
+        (0, 7200, b"card", Fate::Ambiguous),
+        (0, 0, b"cart", Fate::Unrecorded),
+    ] {
+        let mut system = System::with_services(2);
+        system.accept(1, "192.0.2.9:4001");
+        let [near, far] = connect_through_translator(&mut system, stall);
+        system.wait(first_use);
+        let client = system.accept(0, "192.0.2.1:4000");
+        system.receive(client, b"card", Route::to(near));
+        system.receive(far, arrived, TO_LOG);
+        let site = Recorded::new(system.guests());
+        let sinks = on(Socket { channel: TO_LOG.channel, ..far });
+        let back =
+            site.follow(1, Direction::Sources, Query { sinks, ..Query::default() }, Range::ALL);
+        for (service, flow) in [site.sinks_of(client, Range::ALL), back].into_iter().enumerate() {
+            assert_eq!(site.fates(&flow), [(service, fate, 4)], "{stall} {first_use}");
+            assert_eq!(flow.is_complete(), fate == Fate::Unrecorded);
+        }
+    }
+}
+
+#[test]
+fn a_paired_connection_with_the_same_bytes_is_not_taken_for_a_translated_one() {
+    let mut system = System::with_services(2);
+    pass_on(&mut system, 5000, b"card");
+    let client = system.accept(0, "192.0.2.1:4001");
+    let [peer, local] = ["192.0.2.7:80", "10.0.0.1:5001"].map(|text| text.parse().unwrap());
+    let outside = system.open(0, "connected", peer, local);
+    system.receive(client, b"card", Route::to(outside));
+    assert_eq!(Recorded::new(system.guests()).fates_of_sinks(client), [(0, Fate::Unrecorded, 4)]);
+}
+
+#[test]
+fn a_replaced_run_may_call_from_its_successors_host_unless_that_has_its_port() {
+    for (port, fate) in [(7001, Fate::Unsaved), (7000, Fate::Unrecorded)] {
+        let (mut system, stranger) = (System::with_services(3), "192.0.2.9:4001".parse().unwrap());
+        system.open(1, "open", stranger, ([10, 0, 0, 2], 7000).into());
+        let (saved, replaced_at) = (system.guests().remove(1), system.now() + 1);
+        system.wait(60);
+        system.open(2, "open", stranger, ([10, 0, 0, 2], port).into());
+        system.accept(0, "192.0.2.9:4000");
+        system.wait(5 * 3600);
+        let caller = system.accept(0, "10.0.0.2:4000");
+        system.receive(caller, b"echo", Route::to(caller));
+        let mut site = Recorded::new(system.guests());
+        site.end_early(1, &saved);
+        let replaced = Range { first: replaced_at, last: u64::MAX };
+        let old = Service { replaced: Some(replaced), ..site.over_by(1, replaced_at) };
+        let successor = Service::new(site.0[2].1.id(), replaced);
+        assert_eq!(site.fates_beside(&[old, successor], caller), [(0, fate, 4)]);
+    }
+}
+
+#[test]
+fn a_run_that_has_been_silent_for_hours_is_in_doubt_for_a_call_from_a_new_address() {
+    let mut system = System::with_services(2);
+    system.open(1, "open", "192.0.2.9:4001".parse().unwrap(), "10.9.9.9:80".parse().unwrap());
+    let saved = system.guests().remove(1);
+    system.wait(5 * 3600);
+    let [_, caller] = system.connect(1, 0, 5000);
     let client = system.accept(0, "192.0.2.1:4000");
-    let near = system.open(0, "connected", address("10.96.0.9:80"), address("10.0.0.1:5000"));
-    let far = system.open(1, "open", address("10.0.0.254:61000"), address("10.0.0.2:7000"));
-    system.receive(client, b"card", Route::to(near));
-    system.receive(far, b"card", TO_LOG);
-    let flow = Recorded::new(system.guests()).sinks_of(client, Range::ALL);
-    open_bug("K9", "it ends at the translator", || {
-        assert!(flow.recordings.len() == 2 || !flow.is_complete(), "it ends at the translator");
+    system.receive(client, b"card", Route::to(caller));
+    let mut site = Recorded::new(system.guests());
+    site.end_early(1, &saved);
+    let flow = site.sinks_of(client, Range::ALL);
+    open_bug("K8", "it is called complete", || {
+        assert!(!flow.is_complete(), "it is called complete")
     });
 }
 
@@ -522,6 +604,6 @@ fn a_client_that_was_accepted_after_a_run_ended_may_be_that_run_unless_another_c
     let mut site = Recorded::new(system.guests());
     site.end_early(1, &saved);
     let back = site.over_by(1, killed_at);
-    assert_eq!(site.fates_beside(back, waiting), [(0, Fate::Unsaved, 4)]);
-    assert_eq!(site.fates_beside(back, later), [(0, Fate::Unrecorded, 4)]);
+    assert_eq!(site.fates_beside(&[back], waiting), [(0, Fate::Unsaved, 4)]);
+    assert_eq!(site.fates_beside(&[back], later), [(0, Fate::Unrecorded, 4)]);
 }

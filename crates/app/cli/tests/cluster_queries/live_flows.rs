@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use contrail_launcher::testing::await_stop;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
 use crate::harness::{PROGRAM, Site, eventually, within_limit};
+use crate::proxy::Proxy;
 
 const SHOP: u16 = 7101;
 const BACKEND: u16 = 7102;
@@ -43,6 +44,42 @@ async fn live_folders_name_who_got_a_value_or_say_that_they_are_incomplete() {
 #[tokio::test(flavor = "multi_thread")]
 async fn live_runs_on_a_cluster_name_who_got_a_value_or_say_that_they_are_incomplete() {
     check(Services::new(Some(Site::start(1).await)).await, "shop").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_complete_while_a_backend_is_cut_off_or_after_its_disk_has_filled() {
+    let (site, mut random) = (Site::start(1).await, StdRng::seed_from_u64(2));
+    let proxy = Proxy::start(&site, u32::MAX).await;
+    let services = Services::new(Some(site)).await;
+    contrail_settings::write(&services.folder.path().join("proxy.toml"), &proxy.settings).unwrap();
+    let backend = services.start("backend --cluster proxy.toml", BACKEND, SHOP).await;
+    let _shop = services.start("shop", SHOP, BACKEND).await;
+    let mut planted = services.plant("shop", 0, &mut random).await;
+    services.await_complete("shop", &planted).await;
+
+    proxy.is_cut.send_replace(true);
+    // A replica that takes its name does not end it.
+    let mut replica = services.start("backend", BACKEND + 1, SHOP).await;
+    services.fetch("VG0", &mut planted).await;
+    assert_eq!(services.judge("shop", &planted).await, [false, false]);
+    proxy.is_cut.send_replace(false);
+    services.await_complete("shop", &planted).await;
+
+    // A killed run is known to be over once its spool has been sent.
+    replica.kill().await.unwrap();
+    let is_complete_from_now = async || {
+        let search = format!("events backend* --from {}", contrail_api::unix_nanoseconds());
+        services.json(&search).await.0["complete"] == true
+    };
+    eventually("a search after the kill is complete", is_complete_from_now).await;
+
+    // A limit on the size of files stands in for a full disk.
+    let limit = Rlimit { current: Some(0), maximum: Some(0) };
+    prlimit(Pid::from_raw(backend.id().unwrap() as i32), Resource::Fsize, limit).unwrap();
+    for _ in 0..2 {
+        services.fetch("VG0", &mut planted).await;
+        assert_eq!(services.judge("shop", &planted).await, [false, false]);
+    }
 }
 
 async fn check(services: Services, name_after_restart: &str) {

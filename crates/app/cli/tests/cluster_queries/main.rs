@@ -26,6 +26,7 @@ mod links;
 mod live_flows;
 mod on_demand;
 mod outages;
+mod proxy;
 mod quick_queries;
 mod retention;
 mod rollbacks;

@@ -112,19 +112,23 @@ async fn a_name_passes_on_though_etcd_is_lost_at_any_step_of_that() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_live_run_is_a_newcomer_until_it_saves_and_ends_when_a_later_run_has_its_name() {
+async fn a_live_run_is_a_newcomer_until_it_saves_and_ends_only_when_it_is_known_to_be_over() {
     let Fixture { catalog, .. } = &Fixture::start().await;
     let times = async || {
         let newcomers = catalog.newcomers().await.unwrap().into_iter();
-        let times = newcomers.map(|it| (it.started_unix_milliseconds, it.ended_unix_milliseconds));
+        let times = newcomers.map(|it| (it.started_unix_milliseconds, it.over_by));
         Vec::from_iter(std::collections::BTreeSet::from_iter(times))
     };
     catalog.begin(&user("ada"), &named("generated"), None).await.unwrap();
-    begin_at(catalog, 1).await;
+    let first = begin_at(catalog, 1).await;
     let [_unanswered, second] = [begin_at(catalog, 2).await, begin_at(catalog, 2).await];
     assert_eq!(times().await, [(1, None), (2, None)]);
     Sample::new(1).send(catalog, second).await.unwrap();
-    assert_eq!(times().await, [(1, Some(2))]);
+    assert_eq!(times().await, [(1, None)]);
+    for time in [3, 4] {
+        catalog.note_end(first, time).await.unwrap();
+        assert_eq!(times().await, [(1, Some(3))]);
+    }
 }
 
 #[test]

@@ -58,7 +58,7 @@ pub(super) async fn all_runs(
         name: newcomer.label.name,
         labels: newcomer.label.tags,
         started: nanoseconds(newcomer.started_unix_milliseconds),
-        replaced: newcomer.ended_unix_milliseconds.map(nanoseconds),
+        over_by: newcomer.over_by.map(Big),
     });
     let is_unsaved = |it: &Newcomer| recordings.iter().all(|saved| saved.claim != it.claim);
     Ok(RecordingList { newcomers: newcomers.filter(is_unsaved).collect(), recordings })

@@ -139,7 +139,7 @@ async fn note_heartbeat(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Path(id): Path<String>,
-    Parameters(Idleness { idle_at, instructions }): Parameters<Idleness>,
+    Parameters(Idleness { idle_at, instructions, over_by }): Parameters<Idleness>,
 ) -> Result<Json<Heartbeat>, ApiError> {
     let upload = parse("upload ID", &id)?;
     let kept_past = node.limits.kept_past_seconds.map(Duration::from_secs);
@@ -149,6 +149,9 @@ async fn note_heartbeat(
         let noted =
             node.storage.catalog.note_idleness(upload, InstructionCount(instructions), time);
         noted.await.map_err(refusal)?;
+    }
+    if let Some(Big(time)) = over_by {
+        node.storage.catalog.note_end(upload, time).await.map_err(refusal)?;
     }
     let retention = kept_past.map(|kept| {
         let key_period = KEY_PERIOD_MAX.min(kept / STEPS_PER_KEPT_PAST);
@@ -497,7 +500,7 @@ fn user(Caller(token): Caller) -> User {
 }
 
 pub(crate) fn saved(
-    Entry { folder, label, length, lasting, saved_until, .. }: Entry,
+    Entry { folder, label, length, lasting, saved_until, over_by, .. }: Entry,
     readers: Vec<String>,
 ) -> SavedRecording {
     let describe = |Length { id, facts, chunks, stored_bytes, times, .. }| {
@@ -513,6 +516,7 @@ pub(crate) fn saved(
         id,
         fresh,
         saved_until: saved_until.map(Big),
+        over_by: over_by.map(Big),
         claim: folder.to_string(),
         version: label.version,
         name: label.name,

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use contrail_answers::Writer;
 use contrail_api::{Across, AnswerSummary, ApiError, ErrorCode, QueryStatus};
 use contrail_catalog::UploadId;
-use contrail_engine::{Engine, QueryId, Run, Source};
+use contrail_engine::{Admission, Engine, FindExpiredSources, QueryId, Run, Source};
 use contrail_flows::{Outline, Scope, Site};
 use contrail_query::Query;
 use contrail_query::sets::Block;
@@ -183,6 +183,16 @@ impl Site for ClusterSite {
             }
             self.queries.link_after(&self.record, run);
             Ok(())
+        })
+    }
+
+    fn may_have_expired_sources(&self, id: RecordingId, query: &Query) -> Result<bool, Stop> {
+        let recording = self.open(id)?;
+        self.block_on(async {
+            let inspection = [FindExpiredSources::new(&recording, query).await?];
+            drop(recording);
+            let findings = self.engine.inspect(id, query.policy, &inspection, Admission::Granted);
+            Ok(findings.await?.expect_next().await?)
         })
     }
 

@@ -2,6 +2,7 @@
 //! which scouts end, and the guesses. `CONTRAIL_SEEDS` asks for a longer hunt.
 
 mod costs;
+mod origins;
 mod recorded;
 mod scheduler;
 

@@ -16,6 +16,7 @@ use std::sync::{Arc, mpsc};
 use contrail_executor::{Channel, release_memory, tune_allocator};
 use contrail_scheduler::{Method, Work, execute};
 
+pub(crate) use self::scouting::Recorded;
 use self::{
     front::Front,
     host::{LastManifest, TaskHost},

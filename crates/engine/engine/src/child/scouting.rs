@@ -18,12 +18,12 @@ pub(super) struct Scouter {
     kit: ScoutKit<Recorded>,
 }
 
-pub(super) struct Recorded {
+pub(crate) struct Recorded {
     recording: Recording,
     maps: WriteMaps,
 }
 
-pub(super) struct Replaying(contrail_recording::Replay);
+pub(crate) struct Replaying(contrail_recording::Replay);
 
 impl Scouter {
     pub(super) fn reuse<'a>(
@@ -35,9 +35,14 @@ impl Scouter {
         if let Some(scouter) = earlier.take().filter(|scouter| scouter.recording == id) {
             return Ok(&mut earlier.insert(scouter).kit);
         }
-        let recording = open_recording(front, order)?;
-        let kit = ScoutKit::new(Recorded { maps: recording.write_maps(), recording });
+        let kit = ScoutKit::new(Recorded::new(open_recording(front, order)?));
         Ok(&mut earlier.insert(Scouter { recording: id, kit }).kit)
+    }
+}
+
+impl Recorded {
+    pub(crate) fn new(recording: Recording) -> Recorded {
+        Recorded { maps: recording.write_maps(), recording }
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 use contrail_query::{Range, RunSet, Selector, Term};
 
 use super::{CONTROL_CHANNEL, Connection, announcements::announced_in, on_channel};
-use crate::{Error, Recording, Side};
+use crate::{Error, Events, Recording, Side};
 
 /// So few connections are each looked for by their port, which is far rarer than their verb.
 const SEARCHES_BY_PORT_MAX: usize = 2;
@@ -45,18 +45,14 @@ impl Addresses {
     }
 
     fn verb(&self) -> String {
-        if self.dialled { "connected " } else { "open " }.into()
+        verb(self.dialled).into()
     }
 }
 
 impl OwnAddresses {
     /// A service of which no address is known, or too many, may have any.
     pub fn may_include(&self, host: IpAddr) -> bool {
-        !(1..OWN_ADDRESSES_MAX).contains(&self.hosts.len()) || self.includes(host)
-    }
-
-    pub fn includes(&self, host: IpAddr) -> bool {
-        self.hosts.contains(&host)
+        !(1..OWN_ADDRESSES_MAX).contains(&self.hosts.len()) || self.hosts.contains(&host)
     }
 
     pub fn listeners(&self) -> &HashSet<SocketAddr> {
@@ -109,7 +105,9 @@ impl Recording {
         }
         let (mut found, mut bytes) = (HashMap::new(), self.event_bytes(Side::Inputs));
         for (text, spans) in searches {
-            for hit in self.search(Side::Inputs, &notices_within(spans), text.as_bytes()) {
+            for hit in
+                self.search(Side::Inputs, &notices_within(&spans.into_runs()), text.as_bytes())
+            {
                 let announced = announced_in(Side::Inputs, hit?.event, &mut bytes)?;
                 for connection in announced.iter().filter_map(|one| one.connection()) {
                     let mut spans = wanted.get(&connection.addresses()).into_iter().flatten();
@@ -122,10 +120,49 @@ impl Recording {
         }
         Ok(found.into_values().collect())
     }
+
+    /// The connections that it has `dialled`, or else accepted, within the ascending `spans` of time and
+    /// from the input `first_input` on. It stops after the notice that brings them to `limit`.
+    pub fn openings(
+        &self,
+        dialled: bool,
+        spans: &[Range],
+        first_input: u64,
+        limit: usize,
+    ) -> Result<Vec<Connection>, Error> {
+        let (mut selector, mut found) = (notices_within(spans), Vec::new());
+        selector.terms.iter_mut().for_each(|term| term.events.first = first_input);
+        let mut bytes = self.event_bytes(Side::Inputs);
+        for hit in self.search(Side::Inputs, &selector, verb(dialled).as_bytes()) {
+            let event = hit?.event;
+            if spans.iter().any(|span| span.contains(event.time.0)) {
+                let announced = announced_in(Side::Inputs, event, &mut bytes)?;
+                let connections = announced.iter().filter_map(|one| one.connection());
+                found.extend(connections.filter(|one| one.dialled == dialled));
+            }
+            if found.len() >= limit {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// The inputs on the control channel within `time`, which may be empty.
+    pub fn notices(&self, time: Range) -> Events {
+        self.events(
+            Side::Inputs,
+            &notices_within((time.first <= time.last).then_some(time).as_slice()),
+        )
+    }
 }
 
-fn notices_within(spans: RunSet) -> Selector {
-    let (spans, channels) = (spans.into_runs(), Range::only(CONTROL_CHANNEL.0.into()));
+fn verb(dialled: bool) -> &'static str {
+    if dialled { "connected " } else { "open " }
+}
+
+/// The `spans` ascend.
+fn notices_within(spans: &[Range]) -> Selector {
+    let channels = Range::only(CONTROL_CHANNEL.0.into());
     let term = |joined: &[Range]| {
         let time = Range { first: joined[0].first, last: joined[joined.len() - 1].last };
         Term { time, channels, ..Term::EVERYTHING }

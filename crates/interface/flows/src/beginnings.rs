@@ -1,0 +1,94 @@
+//! The first bytes of connections, which tell apart those that their addresses and times do not.
+
+use std::collections::{BTreeMap, HashMap};
+
+use contrail_machine::{Channel, Event};
+use contrail_query::{Range, Selector, Term};
+use contrail_recording::Side;
+
+use crate::pairing::End;
+use crate::{Scope, Site};
+
+/// Of each direction.
+const BEGINNING_BYTES: usize = 1024;
+
+/// The first bytes that some connections read and wrote, by service and channel.
+pub(crate) struct Beginnings(HashMap<(usize, Channel), [Beginning; 2]>);
+
+#[derive(Default)]
+struct Beginning {
+    bytes: Vec<u8>,
+    last_time: u64,
+}
+
+impl Beginnings {
+    /// In one pass over each side of each service. A pooled connection may be first used at any time.
+    pub(crate) fn read<S: Site>(
+        site: &S,
+        scope: &Scope,
+        ends: impl Iterator<Item = End>,
+    ) -> Result<Beginnings, S::Error> {
+        let (mut terms, mut beginnings) = (BTreeMap::new(), HashMap::<_, [Beginning; 2]>::new());
+        for end in ends {
+            let channels = Range::only(end.connection.channel.0.into());
+            let time = Range { first: end.opened(), last: u64::MAX };
+            let term =
+                terms.entry(end.service).or_insert(Term { channels, time, ..Term::EVERYTHING });
+            term.channels.first = term.channels.first.min(channels.first);
+            term.channels.last = term.channels.last.max(channels.last);
+            term.time.first = term.time.first.min(time.first);
+            beginnings.entry((end.service, end.connection.channel)).or_default();
+        }
+        for (service, term) in terms {
+            let (recording, selector) =
+                (scope.open(site, service)?, Selector { terms: vec![term] });
+            for (direction, side) in [Side::Inputs, Side::Outputs].into_iter().enumerate() {
+                let mut reader = recording.event_bytes(side);
+                for event in recording.events(side, &selector) {
+                    let Event { channel, time, position, len, .. } = event?;
+                    if let Some(both) = beginnings.get_mut(&(service, channel))
+                        && let room @ 1.. = BEGINNING_BYTES - both[direction].bytes.len()
+                    {
+                        both[direction].last_time = time.0;
+                        both[direction].bytes.extend(reader.read(position, len.min(room as u32))?);
+                    }
+                }
+            }
+        }
+        Ok(Beginnings(beginnings))
+    }
+
+    /// Whether each began to read what the other wrote.
+    pub(crate) fn agree(&self, one: End, other: End) -> bool {
+        [(one, other), (other, one)].into_iter().all(|(reader, writer)| {
+            let (read, written) = (self.of(reader, Side::Inputs), self.of(writer, Side::Outputs));
+            read.starts_with(written) || written.starts_with(read)
+        })
+    }
+
+    /// Whether the `writer`, which is among `theirs`, may have written all that the `reader` began to read.
+    pub(crate) fn may_be_from(
+        &self,
+        reader: End,
+        theirs: &Beginnings,
+        writer: End,
+        scope: &Scope,
+    ) -> bool {
+        let Beginning { bytes: read, last_time } =
+            &self.0[&(reader.service, reader.connection.channel)][0];
+        let written = theirs.of(writer, Side::Outputs);
+        written.starts_with(read)
+            || (read.starts_with(written)
+                && scope.services[writer.service].may_lack_events_from(*last_time))
+    }
+
+    pub(crate) fn agreeing(&self, end: End, mut others: Vec<End>) -> Vec<End> {
+        others.retain(|&other| self.agree(end, other));
+        others
+    }
+
+    pub(crate) fn of(&self, end: End, side: Side) -> &[u8] {
+        let found = self.0.get(&(end.service, end.connection.channel));
+        found.map_or(&[], |both| &both[usize::from(side == Side::Outputs)].bytes)
+    }
+}
