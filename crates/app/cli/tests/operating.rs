@@ -156,6 +156,28 @@ fn a_local_cluster_keeps_a_killed_process_down_until_it_is_started() {
 }
 
 #[test]
+fn a_host_whose_config_folder_was_replaced_is_neither_called_stopped_nor_started_twice() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage";
+    let plan = hosts(9, &[core, core, core, "storage gateway node", "gateway node"]);
+    let data = format!("[defaults]\ndata = {:?}\n", scratch.path().join("data"));
+    assert!(init(&scratch, &plan.replace("[defaults]\n", &data)).status.success());
+    let host = Folder(scratch.path().join("cluster/hosts/h0"));
+    let [new, old] = ["new", "old"].map(|name| scratch.path().join(name));
+    succeed(Command::new("cp").arg("-a").arg(&host.0).arg(&new));
+    host.must("start etcd-h0");
+    eventually("its data", || scratch.path().join("data/etcd-h0").exists());
+
+    fs::rename(&host.0, &old).and_then(|()| fs::rename(&new, &host.0)).unwrap();
+    let outputs = ["down", "start etcd-h0"].map(|words| host.command(words).output().unwrap());
+    fs::rename(&host.0, &new).and_then(|()| fs::rename(&old, &host.0)).unwrap();
+    for output in outputs {
+        assert_eq!(output.status.code(), Some(2), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("still runs"), "{output:?}");
+    }
+}
+
+#[test]
 fn many_hosts_restart_what_ends_survive_a_power_cut_and_take_a_new_node() {
     let scratch = tempfile::tempdir().unwrap();
     let cluster = scratch.path().join("cluster");

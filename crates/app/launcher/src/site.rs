@@ -1,12 +1,13 @@
 //! The processes that one folder stands for on this machine: a host's config, or a whole cluster.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal};
 
 use crate::cluster_file::{ClusterFile, FILE_NAME};
@@ -60,6 +61,8 @@ impl Site {
     /// Stops every process, and returns when all are gone. It leaves no order behind, which would stop
     /// a running host if these configs were copied there.
     pub(crate) fn stop(&self) -> Result<()> {
+        let mut unreachable = self.processes.iter().filter(|process| !may_obey(process));
+        unreachable.try_for_each(check_folder_was_not_replaced)?;
         for process in self.processes.iter().filter(|process| may_obey(process)) {
             process.give(Order::Stop)?;
         }
@@ -115,6 +118,30 @@ fn may_obey(process: &Process) -> bool {
     process.lock_path().exists() || is_being_run(process)
 }
 
+/// A supervisor's lock is in its config's folder. If that is replaced, only the list of processes shows the
+/// supervisor, and a second one would take the data that is in use for damaged.
+fn check_folder_was_not_replaced(process: &Process) -> Result<()> {
+    if process.lock_path().exists() || !process.data().exists() {
+        return Ok(());
+    }
+    let (folder, name) = (process.config.folder.display(), &process.name);
+    let words = format!("\0supervise\0--dir\0{folder}\0{name}\0");
+    // The same path in another container is another folder.
+    let root_of =
+        |facts: &Path| fs::metadata(facts.join("root")).map(|it| (it.dev(), it.ino())).ok();
+    let is_supervisor = |facts: &PathBuf| {
+        fs::read(facts.join("cmdline")).is_ok_and(|line| line.ends_with(words.as_bytes()))
+            && root_of(facts) == root_of("/proc/self".as_ref())
+    };
+    let mut all = fs::read_dir("/proc").into_iter().flatten().flatten().map(|entry| entry.path());
+    let Some(found) = all.find(is_supervisor) else { return Ok(()) };
+    bail!(Misuse(format!(
+        "{name} still runs, as process {}, from a folder that {folder} has replaced; put that folder \
+         back, and copy the new files into it",
+        found.file_name().unwrap_or_default().display()
+    )))
+}
+
 fn restart_until_stopped(process: &Process) {
     let mut pause = POLL;
     while !holds_within(pause, || process.has(Order::Stop)) {
@@ -131,6 +158,7 @@ fn restart_until_stopped(process: &Process) {
 
 /// Makes way for a new supervisor. Returns false if the process is up, and so needs none.
 pub(crate) fn needs_supervisor(process: &Process) -> Result<bool> {
+    check_folder_was_not_replaced(process)?;
     // A supervisor whose daemon has just died may not have noticed yet.
     let is_up = || matches!(process.status().state, State::Waiting | State::Ready);
     let is_starting = || process.status().pid.is_some();
