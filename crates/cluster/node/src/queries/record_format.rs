@@ -58,6 +58,8 @@ enum StoredKind {
     Query,
     Link,
     /// A node that knows no flows cannot read the record, and so cannot take it for its first step.
+    /// Nor can one of 0.2.0, which knows only the other name, and would call a part of a flow complete.
+    #[serde(rename = "flow-2", alias = "flow")]
     Flow,
 }
 
@@ -145,6 +147,30 @@ impl From<Record> for StoredRecord {
             attempts: record.attempts,
             failures: record.failures,
             quick: record.is_quick,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use contrail_api::{Across, Direction};
+    use contrail_flows::{Scope, Service};
+    use contrail_query::{Policy, Range};
+
+    use super::*;
+
+    #[test]
+    fn a_flow_is_stored_as_a_kind_that_earlier_nodes_do_not_know() {
+        let (recording, direction) = (RecordingId([7; 32]), Direction::Sinks);
+        let service = Service::new(recording, Range::ALL);
+        let scope = Scope::new(direction, Policy::Data, Range::ALL, service, []).unwrap();
+        let asked = Across { direction, names: None, labels: None, from: None, to: None };
+        let across = Some(SavedAcross { asked, scope, claims: Vec::new() }.into());
+        let job = Job::Query(Question { across, ..Question::new(recording, Query::default()) });
+        let stored = serde_json::json!(Record::new("ann".into(), "key".into(), job.clone()));
+        assert_eq!(stored["kind"], "flow-2");
+        for text in [stored.to_string(), stored.to_string().replace("flow-2", "flow")] {
+            assert_eq!(serde_json::from_str::<Record>(&text).unwrap().job, job);
         }
     }
 }
