@@ -209,6 +209,13 @@ impl Node {
             let reason = "the query's recording has been deleted, so only its user may read it";
             ApiError::new(ErrorCode::Forbidden, reason)
         };
+        // A length can expire while its run stays, and that lets no removed reader back in.
+        let saved_only = || async {
+            if let Some(claim) = origin.granted_by {
+                self.readable_claim(token, claim).await?;
+            }
+            Ok(Access::SavedOnly(id))
+        };
         match (self.grant(token, id).await, origin.user == token.user) {
             (Ok(Some(claim)), false)
                 if !origin.knows(claim)
@@ -219,19 +226,13 @@ impl Node {
             }
             (Ok(_), _) => Ok(Access::Full),
             (Err(error), is_own) => match error.code {
-                ErrorCode::UnknownRecording if is_own => {
-                    // A length can expire while its run stays, and that lets no removed reader back in.
-                    if let Some(claim) = origin.granted_by {
-                        self.readable_claim(token, claim).await?;
-                    }
-                    Ok(Access::SavedOnly(id))
-                }
+                ErrorCode::UnknownRecording if is_own => saved_only().await,
                 ErrorCode::UnknownRecording => Err(deleted()),
                 ErrorCode::Forbidden
                     if is_own
                         && self.is_left_to(token, &origin, &current_folders().await?).await? =>
                 {
-                    Ok(Access::SavedOnly(id))
+                    saved_only().await
                 }
                 _ => Err(error),
             },

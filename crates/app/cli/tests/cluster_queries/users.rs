@@ -1,10 +1,19 @@
 //! Users' names, and locking a user out.
 
-use contrail_api::{ErrorCode, IDEMPOTENCY_KEY, IssuedToken, NewToken};
-use contrail_client::{Client, Method, Node};
+use std::time::Duration;
 
+use contrail_api::{ClaimChoice, ErrorCode, IDEMPOTENCY_KEY, IssuedToken, NewToken};
+use contrail_client::{Client, Method, Node};
+use contrail_etcd::{Txn, TxnOp};
+use contrail_launcher::testing::TestCluster;
+use object_store::memory::InMemory;
+use tokio::time::{sleep, timeout};
+
+use crate::access::connect_to_etcd;
 use crate::api::code;
-use crate::harness::Site;
+use crate::harness::{Site, echo, ended, eventually};
+use crate::outages::stream_with_rows;
+use crate::strangers::trusting;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn shares_and_the_audit_log_ignore_capitals_only_in_addresses() {
@@ -55,4 +64,60 @@ async fn a_repeated_request_issues_one_token_which_no_other_administrator_can_ge
     assert_eq!(site.ok("token list", "").await.matches("once").count(), 1);
     let other = site.through_as(0, site.ok("token issue other --administrator", "").await.trim());
     assert_ne!(issue(&other).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querys_readers_follow_its_claims_and_a_node_without_etcd_sends_them_nothing() {
+    let site = Site::with_settings(1, |settings| settings.access.default_readers.clear()).await;
+    // A node remembers for two seconds whom it has let in, by the token.
+    let bob = async || site.through_as(0, &site.token_for("bob").await.secret);
+    let share = async |id: &str, claim: &str, readers: &[String]| {
+        let choice = ClaimChoice { claim: Some(claim.into()), ..ClaimChoice::default() };
+        site.client.set_readers(id.parse().unwrap(), &choice, readers).await.unwrap();
+    };
+    let ann = site.through_as(0, &site.token_for("ann").await.secret);
+    let ask_and_copy = async |asker: &Client, messages: u64| {
+        let (recording, copy) = (site.record_echo(messages).await, InMemory::new());
+        let id = recording.parse().unwrap();
+        let first = site.client.recording(id).await.unwrap().claim;
+        share(&recording, &first, &["user:bob".into()]).await;
+        let query = ended(asker, &asker.submit(&recording, &echo(1).0).await.unwrap().id).await.id;
+        site.client.download(id, &copy, &|_, _| ()).await.unwrap();
+        ann.upload(&copy, "copy", &|_, _| ()).await.unwrap();
+        (recording, query, [first, ann.recording(id).await.unwrap().claim])
+    };
+
+    let (recording, query, [run, _]) = ask_and_copy(&bob().await, 1).await;
+    share(&recording, &run, &[]).await;
+    let expiry = TxnOp::delete(format!("/contrail/catalog/lengths/{recording}/{run}"), None);
+    connect_to_etcd(&site).await.txn(Txn::new().and_then([expiry])).await.unwrap();
+    assert_eq!(code(bob().await.status(&query).await), ErrorCode::Forbidden);
+
+    let (recording, query, [first, later]) = ask_and_copy(&site.client, 2).await;
+    share(&recording, &later, &["user:bob".into()]).await;
+    let first = ClaimChoice { claim: Some(first), ..ClaimChoice::default() };
+    site.client.delete_claim(recording.parse().unwrap(), &first).await.unwrap();
+    let status = bob().await.status(&query).await;
+    contrail_testkit::open_bug("AC5", "has been deleted", || drop(status.unwrap()));
+
+    a_stream_stands_still_without_etcd(&site).await;
+}
+
+async fn a_stream_stands_still_without_etcd(site: &Site) {
+    let query = site.client.submit(&site.record_echo(2100).await, &echo(2100).0).await.unwrap().id;
+    ended(&site.client, &query).await;
+    let (settings, http) = (site.settings_for(0), trusting(site).build().unwrap());
+    let get = |path: &str| {
+        http.get(format!("{}{path}", settings.nodes[0])).bearer_auth(settings.token.reveal())
+    };
+    let unread = stream_with_rows(|| get(&format!("/v1/queries/{query}/results"))).await;
+    site.on(&["etcd-0", "etcd-1", "etcd-2"], TestCluster::pause);
+    let impatient = site.through(0).with_retry_timeout(Duration::ZERO);
+    eventually("the node misses etcd", async || impatient.session().await.is_err()).await;
+    sleep(Duration::from_secs(3)).await;
+    let rest = timeout(Duration::from_secs(10), unread.text()).await;
+    assert!(
+        !matches!(rest, Ok(Ok(rest)) if rest.contains("2099999")),
+        "it went on to its last row"
+    );
 }

@@ -16,6 +16,7 @@ use contrail_settings::Secret;
 use tokio::time::{sleep, timeout};
 
 use super::audit::{AuditNote, PendingEntry};
+use super::delivery::Clearance;
 use super::extract::{RecordingInPath, malformed};
 use super::queries::parse_id;
 use super::recordings::refusal;
@@ -68,6 +69,19 @@ struct Guard {
 }
 
 impl Guard {
+    fn of(request: &Request, subject: Subject, allowance: &Allowance) -> Option<Guard> {
+        let pattern = pattern_of(request);
+        // Deleting takes the right to read away, yet a repeat must succeed. The catalog checks the owner.
+        let is_deletion = request.method() == Method::DELETE && pattern == "/v1/recordings/{id}";
+        // A reader who has been removed may still cancel, so that handler makes its own check.
+        let is_cancel = pattern == "/v1/queries/{id}/cancel";
+        (!is_deletion && !is_cancel).then(|| Guard {
+            subject,
+            needs_recording: !SAVED_ONLY_PATTERNS.contains(&pattern),
+            right: allowance.recording.clone(),
+        })
+    }
+
     async fn check(&self, service: &dyn Service, token: &Token) -> Result<Access, ApiError> {
         let access = service.authorize(token, self.subject).await?;
         self.right.update(access);
@@ -160,16 +174,7 @@ pub(super) async fn admit(
         Ok(subject) => subject,
         Err(refusal) => return Ok(entry.finish(refusal.into_response()).await),
     };
-    // Deleting takes the right to read away, yet a repeat must succeed. The catalog checks the owner.
-    let is_deletion =
-        request.method() == Method::DELETE && pattern_of(&request) == "/v1/recordings/{id}";
-    // A reader who has been removed may still cancel, so that handler makes its own check.
-    let is_cancel = pattern_of(&request) == "/v1/queries/{id}/cancel";
-    let guard = subject.filter(|_| !is_deletion && !is_cancel).map(|subject| Guard {
-        subject,
-        needs_recording: !SAVED_ONLY_PATTERNS.contains(&pattern_of(&request)),
-        right: allowance.recording.clone(),
-    });
+    let guard = subject.and_then(|subject| Guard::of(&request, subject, &allowance));
     request.extensions_mut().insert(token.clone());
     request.extensions_mut().insert(allowance.clone());
     request.extensions_mut().insert(entry.note.clone());
@@ -190,18 +195,19 @@ pub(super) async fn admit(
     // etcd may have gone back while the request was under way.
     let handle = async {
         let response = with_reason_for_absence(&*service, &entry.note, handle.await).await;
-        let check = match response.status() {
-            _ if !needs_sound_etcd => return Ok(response),
-            _ if response.extensions().get() == Some(&ErrorCode::Internal) => {
-                EtcdCheck::AfterDamage
-            }
-            status if is_list || status == StatusCode::NOT_FOUND => EtcdCheck::Fresh,
-            _ => EtcdCheck::Recent,
-        };
-        service.check_etcd(check).await.map(|()| response)
+        if needs_sound_etcd {
+            service.check_etcd(check_before(&response, is_list)).await?;
+        }
+        Ok(response)
     };
-    let mut withdrawn =
-        Box::pin(until_withdrawn(service.clone(), secret, guard.clone(), connection.clone()));
+    let clearance = Arc::<Clearance>::default();
+    let mut withdrawn = Box::pin(until_withdrawn(
+        service.clone(),
+        secret,
+        guard.clone(),
+        connection.clone(),
+        clearance.clone(),
+    ));
     let outcome = tokio::select! {
         outcome = handle => outcome,
         refusal = &mut withdrawn, if !ends_own_token => Err(refusal),
@@ -209,7 +215,8 @@ pub(super) async fn admit(
     };
     let response = entry.finish(outcome.into_response()).await;
     let (client_timeout, is_success) = (allowance.client_timeout, response.status().is_success());
-    let (response, delivery) = delivery::hold_until_sent(response, (slot, allowance));
+    let (response, delivery) =
+        delivery::hold_until_sent(response, (slot, allowance), Some(clearance));
     // Nothing else can end a response that its client does not read.
     tokio::spawn(async move {
         tokio::select! {
@@ -219,6 +226,16 @@ pub(super) async fn admit(
         connection.close.cancel();
     });
     Ok(response)
+}
+
+fn check_before(response: &Response, is_list: bool) -> EtcdCheck {
+    if response.extensions().get() == Some(&ErrorCode::Internal) {
+        EtcdCheck::AfterDamage
+    } else if is_list || response.status() == StatusCode::NOT_FOUND {
+        EtcdCheck::Fresh
+    } else {
+        EtcdCheck::Recent
+    }
 }
 
 async fn identify(
@@ -278,12 +295,13 @@ pub(super) fn pattern_of(request: &Request) -> &str {
 }
 
 /// Returns once the token has been revoked or has expired, or may no longer read the subject. A node
-/// that cannot reach etcd does not know, and lets the request go on.
+/// that cannot reach etcd does not know, and lets the response's clearance run out.
 async fn until_withdrawn(
     service: Arc<dyn Service>,
     secret: Secret,
     guard: Option<Guard>,
     connection: Arc<Connection>,
+    clearance: Arc<Clearance>,
 ) -> ApiError {
     loop {
         connection.note_activity();
@@ -298,10 +316,10 @@ async fn until_withdrawn(
             }
             (outcome, _) => outcome.map(drop),
         };
-        if let Err(refusal) = outcome
-            && matches!(refusal.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden)
-        {
-            return refusal;
+        match outcome.map_err(|refusal| (refusal.code, refusal)) {
+            Err((ErrorCode::Unauthenticated | ErrorCode::Forbidden, refusal)) => return refusal,
+            Err((ErrorCode::Unavailable | ErrorCode::Internal | ErrorCode::StoreFull, _)) => {}
+            _ => clearance.renew(),
         }
     }
 }

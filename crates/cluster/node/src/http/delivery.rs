@@ -5,18 +5,30 @@
 //! the frames' bytes, and is given back when the library drops those.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::response::Response;
+use futures::task::AtomicWaker;
 use hyper::body::{Frame, SizeHint};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// A client must take this much in each client timeout: about 9 KB a second, by default.
 const FRAME_BYTES_MAX: usize = 256 << 10;
+/// A check of rights may go by what is two seconds old, and a stream must stop within three.
+const CLEARED_FOR: Duration = Duration::from_secs(1);
+
+/// A response stands still unless the right to it has just been confirmed. So a node that cannot
+/// reach etcd sends nothing more, and a stall of etcd breaks no stream.
+#[derive(Default)]
+pub(super) struct Clearance {
+    /// `None` until the first frame, which the request's admission has cleared.
+    until: Mutex<Option<Instant>>,
+    waiting_body: AtomicWaker,
+}
 
 pub(super) struct Delivery(watch::Receiver<()>);
 
@@ -24,6 +36,7 @@ struct HeldBody<T> {
     inner: Body,
     /// What is left of the inner body's last frame.
     rest: Bytes,
+    clearance: Option<Arc<Clearance>>,
     held: Arc<Held<T>>,
 }
 
@@ -41,11 +54,28 @@ struct HeldBytes<T> {
 pub(super) fn hold_until_sent<T: Send + Sync + 'static>(
     response: Response,
     payment: T,
+    clearance: Option<Arc<Clearance>>,
 ) -> (Response, Delivery) {
     let (progress, delivery) = watch::channel(());
     let held = Arc::new(Held { progress, _payment: payment });
-    let hold = |inner| Body::new(HeldBody { inner, rest: Bytes::new(), held });
+    let hold = |inner| Body::new(HeldBody { inner, rest: Bytes::new(), clearance, held });
     (response.map(hold), Delivery(delivery))
+}
+
+impl Clearance {
+    pub(super) fn renew(&self) {
+        if let Some(until) = &mut *self.until.lock().unwrap() {
+            *until = Instant::now() + CLEARED_FOR;
+        }
+        self.waiting_body.wake();
+    }
+
+    fn poll(&self, context: &Context<'_>) -> Poll<()> {
+        self.waiting_body.register(context.waker());
+        let now = Instant::now();
+        let until = *self.until.lock().unwrap().get_or_insert(now + CLEARED_FOR);
+        if now < until { Poll::Ready(()) } else { Poll::Pending }
+    }
 }
 
 impl Delivery {
@@ -75,6 +105,9 @@ impl<T: Send + Sync + 'static> HttpBody for HeldBody<T> {
                 Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
                 None => return Poll::Ready(None),
             }
+        }
+        if let Some(clearance) = &self.clearance {
+            ready!(clearance.poll(context));
         }
         self.held.progress.send_replace(());
         let length = self.rest.len().min(FRAME_BYTES_MAX);

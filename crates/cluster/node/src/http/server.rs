@@ -284,7 +284,7 @@ impl Connection {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
         }
-        Ok(delivery::hold_until_sent(response, place).0)
+        Ok(delivery::hold_until_sent(response, place, None).0)
     }
 
     fn take_place(&self, weight: u32) -> Result<Place, BoxError> {
