@@ -124,6 +124,14 @@ pub(crate) trait Service: Send + Sync {
     async fn refuse_unless_saved(&self, _token: &Token, _key: &[u8]) -> Result<(), ApiError> {
         Ok(())
     }
+    /// That of the query which the user's idempotency key has made.
+    async fn recording_asked_with(
+        &self,
+        _token: &Token,
+        _key: &[u8],
+    ) -> Result<Option<RecordingId>, ApiError> {
+        Ok(None)
+    }
     async fn queries(&self, token: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError>;
     async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError>;
     /// Where the query's flow may go, if it goes across services.
@@ -340,6 +348,14 @@ impl Service for Node {
 
     async fn refuse_unless_saved(&self, token: &Token, key: &[u8]) -> Result<(), ApiError> {
         self.queries.refuse_unless_saved(&token.user, key).await
+    }
+
+    async fn recording_asked_with(
+        &self,
+        token: &Token,
+        key: &[u8],
+    ) -> Result<Option<RecordingId>, ApiError> {
+        self.queries.recording_asked_with(&token.user, key).await
     }
 
     fn streams(&self) -> Option<&StreamRegistry> {

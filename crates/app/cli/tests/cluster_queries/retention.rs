@@ -29,13 +29,15 @@ fn echoed(facts: &Value) -> String {
     (first..facts["output_bytes"].as_u64().unwrap()).map(|at| format!("{at}\t{at}\n")).collect()
 }
 
-/// The commands of 0.1.0, which would take it for the whole, must be refused.
+/// The commands and the Python of 0.1.0, which would take it for the whole, must be refused.
 async fn assert_clipped_answer(site: &Site, query: &str, expected: &str) {
     assert_answer(&site.client, query, expected).await;
     let path = format!("/v1/queries/{query}/results?format=canonical");
-    let request = |node: &Node| node.request(Method::GET, &path).header("accept", COMPACT_ROWS);
-    let refusal = site.client.exchange(request, |reply| reply.text()).await.unwrap_err();
-    assert!(refusal.to_string().contains("upgrade this program"), "{refusal}");
+    for (name, value) in [("accept", COMPACT_ROWS), ("user-agent", "python-httpx/0.28.1")] {
+        let request = |node: &Node| node.request(Method::GET, &path).header(name, value);
+        let refusal = site.client.exchange(request, |reply| reply.text()).await.unwrap_err();
+        assert!(refusal.to_string().contains("upgrade this program"), "{refusal}");
+    }
 }
 
 /// It takes one request, so no length can expire halfway.

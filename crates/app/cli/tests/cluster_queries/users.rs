@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use contrail_api::{ClaimChoice, ErrorCode, IDEMPOTENCY_KEY, IssuedToken, NewToken};
+use contrail_api::{ClaimChoice, ErrorCode, IDEMPOTENCY_KEY, IssuedToken, NewToken, QueryStatus};
 use contrail_client::{Client, Method, Node};
 use contrail_etcd::{Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use object_store::memory::InMemory;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::access::connect_to_etcd;
@@ -25,6 +26,22 @@ async fn shares_and_the_audit_log_ignore_capitals_only_in_addresses() {
         assert_eq!(client.recording(recording).await.is_ok(), may_read, "{user}");
     }
     assert!(site.ok("audit --user ann.lee@example.com", "").await.contains("Ann.Lee@Example.com"));
+    a_refused_query_is_audited_and_a_repeat_outlasts_its_recordings_name(&site).await;
+}
+
+async fn a_refused_query_is_audited_and_a_repeat_outlasts_its_recordings_name(site: &Site) {
+    let ask = async |query: Value| {
+        let body = json!({"recording": "test", "query": query});
+        let post = |node: &Node| {
+            node.request(Method::POST, "/v1/queries").header(IDEMPOTENCY_KEY, "one").json(&body)
+        };
+        site.client.json::<QueryStatus>(post).await.map(|status| status.id)
+    };
+    ask(json!({"sinks": [{"time": ["25:00", "26:00"]}]})).await.unwrap_err();
+    assert!(site.ok("audit --recording test", "").await.contains("POST /v1/queries"));
+    let saved = ask(json!({})).await.unwrap();
+    site.ok("recordings rename test other", "").await;
+    assert_eq!(ask(json!({})).await.unwrap(), saved);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -163,7 +163,7 @@ impl<'a> PendingEntry<'a> {
     pub(super) async fn finish(mut self, response: Response) -> Response {
         let Some(log) = self.log.take() else { return response };
         self.note.amend(|action| action.status = response.status().as_u16());
-        let (action, is_read) = (self.take_action(), self.may_show_data(response.status()));
+        let (is_read, action) = (self.may_show_data(response.status()), self.take_action());
         match self.memory.take() {
             None if is_read => log.record_without_memory(action.clone(), &self.route),
             memory => log.record(action.clone(), memory),
@@ -186,7 +186,10 @@ impl<'a> PendingEntry<'a> {
     /// An error can tell a reader of a recording too, as that it has no such event or variable.
     fn may_show_data(&self, status: StatusCode) -> bool {
         let is_verdict = status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS;
-        (status.is_success() && !self.is_upload) || (is_verdict && self.right.is_held())
+        let is_about_body = status == StatusCode::BAD_REQUEST && self.note.recording().is_some();
+        (status.is_success() && !self.is_upload)
+            || (is_verdict && self.right.is_held())
+            || is_about_body
     }
 
     fn take_action(&mut self) -> AuditedAction {

@@ -54,10 +54,18 @@ async fn submit_query(
             "an idempotency key has 1 to {IDEMPOTENCY_KEY_BYTES_MAX} bytes"
         )));
     }
-    let recording = names::resolve(&*service, &token, &request.recording).await?;
-    let query = parse_query(&*service, &token, recording, &request.query).await?;
-    audit.amend(|action| action.detail = Some(query.to_json()));
+    let recording = match names::resolve(&*service, &token, &request.recording).await {
+        // A repeat is answered though its name has been given up since.
+        Err(error) if error.code == ErrorCode::UnknownRecording => {
+            service.recording_asked_with(&token, key).await?.ok_or(error)?
+        }
+        outcome => outcome?,
+    };
+    // An error may tell of the recording too, as when it ran.
+    let query = parse_query(&*service, &token, recording, &request.query).await;
+    audit.amend(|action| action.detail = query.as_ref().ok().map(|query| query.to_json()));
     audit.name(&*service, Subject::Recording(recording)).await?;
+    let query = query?;
     let question = Question { recording, query, cold: request.cold, across: None };
     let status = match request.across {
         Some(across) => flow_scope::submit(&*service, &token, key, question, across).await?,

@@ -199,6 +199,17 @@ impl Queries {
         Ok(origin)
     }
 
+    pub(crate) async fn recording_asked_with(
+        &self,
+        user: &str,
+        key: &[u8],
+    ) -> Result<Option<RecordingId>, ApiError> {
+        match self.query_store.holder_of(&query_store::idempotency_key(user, key)).await? {
+            Some(id) => Ok(Some(self.origin(id).await?.recording)),
+            None => Ok(None),
+        }
+    }
+
     /// An error, and not `false`, if the catalog lacks it only because it is being rebuilt.
     async fn recording_exists(&self, recording: RecordingId) -> Result<bool, ApiError> {
         // The second read is for a rebuild that has ended just before the first check.
