@@ -4,13 +4,14 @@
 //! the hasher is just another reader of the answer, and holds back neither the writer nor the others.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use contrail_query::sets::{Block, Canonical, Malformed, Speller};
+use contrail_query::sets::{Block, Canonical, Cursor, Malformed, Speller};
 use sha2::{Digest, Sha256};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_blocking;
 
-use crate::{Answer, Error};
+use crate::{Answer, Error, Reader};
 
 /// A shorter text is hashed at its end, on the spot, in a fifth of a millisecond.
 pub(crate) const SHORT_TEXT_BYTES: u64 = 128 << 10;
@@ -19,10 +20,25 @@ pub const HASHED_SETS_BYTES_MAX: u64 = LARGE_SETS_AT_ONCE as u64 * (16 << 20);
 pub(crate) const LARGE_SETS_AT_ONCE: usize = 2;
 /// A hasher that holds more needs one of those places.
 const OWN_BYTES: usize = 5 << 20;
+/// It keeps that for so long while others wait.
+const TURN: Duration = Duration::from_millis(500);
 const KEPT_TEXT_BYTES: usize = 3 << 20;
 /// One thread spells this much while another hashes the piece before.
 const PIECE_BYTES: usize = 1 << 20;
 const MISCOUNTED: Malformed = Malformed("the blocks miscount their text");
+
+/// The text of a growing answer, in pieces.
+struct Text<'a> {
+    answer: &'a Answer,
+    large_sets: &'a Semaphore,
+    reader: Reader,
+    cursor: Cursor,
+    spelling: Option<Spelling>,
+    /// How much more text the blocks so far say that they have.
+    claimed_bytes: u64,
+    /// With the start of its turn.
+    place: Option<(SemaphorePermit<'a>, Instant)>,
+}
 
 /// What a spelling thread works on.
 struct Spelling {
@@ -52,39 +68,94 @@ pub(crate) async fn of_growing(
     answer: Answer,
     large_sets: Arc<Semaphore>,
 ) -> Result<String, Error> {
-    let (mut reader, mut place) = (answer.read(None), None);
-    let speller = Speller::new(KEPT_TEXT_BYTES);
-    let mut spelling = Spelling { speller, text: Vec::new(), has_more: false };
-    let mut hashing = spawn_blocking(|| (Sha256::new(), Vec::new()));
-    let (mut claimed_bytes, mut hashed_bytes) = (0_u64, 0);
+    let mut text = Text::after(None, &answer, &large_sets);
+    let (mut hashing, mut hashed_bytes) = (spawn_blocking(|| (Sha256::new(), Vec::new())), 0);
+    let mut spare = Vec::new();
     loop {
-        let block = if spelling.has_more { None } else { reader.next().await? };
-        let is_end = block.is_none() && !spelling.has_more;
-        let added_bytes = block.as_ref().map_or(0, |block| block.header().text_bytes);
-        claimed_bytes = claimed_bytes.saturating_add(added_bytes);
-        spelling = spawn_blocking(move || spelling.go_on(block)).await.map_err(failed)??;
-        if spelling.speller.memory_bytes() <= OWN_BYTES {
-            place = None;
-        } else if place.is_none() {
-            place = large_sets.acquire().await.ok();
+        let (mut piece, mut digest);
+        piece = text.next_piece(spare).await?;
+        (digest, spare) = hashing.await.map_err(failed)?;
+        hashed_bytes += piece.len() as u64;
+        if piece.is_empty() {
+            let sha256 = (hashed_bytes == answer.bytes()).then(|| hex::encode(digest.finalize()));
+            return sha256.ok_or(MISCOUNTED.into());
         }
-        if spelling.has_more || is_end {
-            let (mut digest, spare) = hashing.await.map_err(failed)?;
-            let mut text = std::mem::replace(&mut spelling.text, spare);
-            hashed_bytes += text.len() as u64;
-            if hashed_bytes > claimed_bytes || is_end && hashed_bytes != answer.bytes() {
-                return Err(MISCOUNTED.into());
+        hashing = spawn_blocking(move || {
+            digest.update(&piece);
+            piece.clear();
+            (digest, piece)
+        });
+    }
+}
+
+impl<'a> Text<'a> {
+    fn after(sink: Option<u64>, answer: &'a Answer, large_sets: &'a Semaphore) -> Text<'a> {
+        let (reader, cursor) = (answer.read(sink), Cursor::between(sink, None));
+        Text { answer, large_sets, reader, cursor, spelling: None, claimed_bytes: 0, place: None }
+    }
+
+    /// Fills the empty `buffer`, which stays so only at the end.
+    async fn next_piece(&mut self, buffer: Vec<u8>) -> Result<Vec<u8>, Error> {
+        let mut spelling = Spelling { text: buffer, ..self.spelling.take().unwrap_or_default() };
+        loop {
+            let block = if spelling.has_more { None } else { self.next_block().await? };
+            if block.is_none() && !spelling.has_more {
+                break;
             }
-            hashing = spawn_blocking(move || {
-                digest.update(&text);
-                text.clear();
-                (digest, text)
-            });
+            spelling = spawn_blocking(move || spelling.go_on(block)).await.map_err(failed)??;
+            if self.place.is_some() && !spelling.has_more && self.cursor.open_text_bytes() == 0 {
+                // The next row may be long in coming, and needs none of this set.
+                spelling.speller = Speller::new(KEPT_TEXT_BYTES);
+            }
+            if spelling.speller.memory_bytes() <= OWN_BYTES {
+                self.place = None;
+            } else if self.place.is_none() {
+                let permit = self.large_sets.acquire().await.ok();
+                self.place = permit.map(|permit| (permit, Instant::now()));
+            }
+            if spelling.has_more {
+                break;
+            }
         }
-        if is_end {
-            return Ok(hex::encode(hashing.await.map_err(failed)?.0.finalize()));
+        let mut piece = std::mem::take(&mut self.spelling.insert(spelling).text);
+        self.claimed_bytes =
+            self.claimed_bytes.checked_sub(piece.len() as u64).ok_or(MISCOUNTED)?;
+        self.pass_place_on(&mut piece);
+        Ok(piece)
+    }
+
+    async fn next_block(&mut self) -> Result<Option<Block>, Error> {
+        while let Some(block) = self.reader.next().await? {
+            if let Some(block) = self.cursor.feed(block)? {
+                self.claimed_bytes = self.claimed_bytes.saturating_add(block.header().text_bytes);
+                return Ok(Some(block));
+            }
+        }
+        Ok(None)
+    }
+
+    /// If its turn is over and another waits, drops the set, and the last row that begins in `piece`. It then reads
+    /// the answer again from that row.
+    fn pass_place_on(&mut self, piece: &mut Vec<u8>) {
+        if self.place.as_ref().is_some_and(|(_, since)| since.elapsed() >= TURN)
+            && let Some((start, sink)) = last_row_in(piece)
+        {
+            self.place = None;
+            match self.large_sets.try_acquire() {
+                Ok(permit) => self.place = Some((permit, Instant::now())),
+                Err(_) => {
+                    piece.truncate(start);
+                    *self = Text::after(sink.checked_sub(1), self.answer, self.large_sets);
+                }
+            }
         }
     }
+}
+
+/// Where it starts, and its sink. `None` unless `text` has the end of the row before it too.
+fn last_row_in(text: &[u8]) -> Option<(usize, u64)> {
+    let (before, row) = str::from_utf8(text).ok()?.rsplit_once('\n')?;
+    Some((before.len() + 1, row.split_once('\t')?.0.parse().ok()?))
 }
 
 impl Spelling {
@@ -92,6 +163,12 @@ impl Spelling {
         block.iter().try_for_each(|block| self.speller.push(block))?;
         self.has_more = self.speller.spell(&mut self.text, PIECE_BYTES);
         Ok(self)
+    }
+}
+
+impl Default for Spelling {
+    fn default() -> Spelling {
+        Spelling { speller: Speller::new(KEPT_TEXT_BYTES), text: Vec::new(), has_more: false }
     }
 }
 

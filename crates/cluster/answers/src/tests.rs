@@ -259,3 +259,32 @@ async fn a_beginning_has_only_whole_rows_that_the_store_has() {
     }
     assert!(text.finish().unwrap() == canonical_text(&rows[..1000]).as_bytes());
 }
+
+#[tokio::test]
+async fn hashers_of_large_shared_sets_take_turns() {
+    let (sources, spare) = (rows([900_000]).remove(0).sources, SpareParts::new(0));
+    let write_rows = async |last| {
+        let mut blocks = sets::Writer::new(Vec::new());
+        blocks.rows(Range { first: 0, last }, &sources).unwrap();
+        blocks.flush().unwrap();
+        let blocks = Block::split_all(std::mem::take(blocks.get_mut()).into()).unwrap();
+        let part_store = PartStore::new(Arc::new(InMemory::new()), "query");
+        let mut writer = Writer::new(part_store, spare.clone());
+        append(&mut writer, blocks).await.unwrap();
+        writer.close().unwrap();
+        writer
+    };
+    let _endless = [write_rows(1 << 30).await, write_rows(1 << 30).await];
+    while spare.large_sets.available_permits() > 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    // This has a gigabyte of text, and so needs several turns.
+    let digest = timeout(Duration::from_secs(600), write_rows(39).await.digest()).await;
+    let row = canonical_text(&[Row { sink: 0, sources: sources.clone() }]);
+    let add_row =
+        |all: Sha256, sink: u64| all.chain_update(sink.to_string()).chain_update(&row[1..]);
+    assert_eq!(
+        digest.unwrap().unwrap(),
+        hex::encode((0..40).fold(Sha256::new(), add_row).finalize())
+    );
+}

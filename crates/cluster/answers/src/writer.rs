@@ -28,7 +28,7 @@ const PUTS_AT_ONCE: usize = 8;
 #[derive(Clone, Debug)]
 pub struct SpareParts {
     parts: Arc<Semaphore>,
-    large_sets: Arc<Semaphore>,
+    pub(crate) large_sets: Arc<Semaphore>,
 }
 
 /// Dropping it frees the blocks in memory, even under a stalled reader. Readers then go on from the
