@@ -13,6 +13,7 @@ All finders are models. The letter says which:
 | A | the promises, under faults |
 | E, F, H, I | the fixes: of the recorder and the traffic; of queries and answers; of the store and access; and the later ones |
 | AA, AB, AC | the histories; the core; upgrades and clients, all at `b915d2fb` |
+| AS | nobody: old limits of the simulation, put back |
 | K | nobody: the project knew these already |
 
 See also [what the fixes cost](costs.md), [the tests that they changed](changed-tests.md), and [the check of the promises](promises-checked.md).

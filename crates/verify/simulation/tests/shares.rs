@@ -743,24 +743,39 @@ fn the_wait_of_expensive_linked_queries_does_not_grow_in_a_first_burst() {
     assert!(burst <= full.mul_f64(1.2), "{full:?} became {burst:?}");
 }
 
+/// So many linked queries come within twenty seconds.
+fn after_a_calm(seed: u64, count: u32) -> Tally {
+    let (mut cluster, nodes, question) = linked(seed, Sizes::default(), u64::MAX);
+    cluster.pace.step = seconds(6);
+    for _ in 0..6 {
+        nodes.iter().for_each(|&node| _ = cluster.submit(node, &question));
+        cluster.await_endings(DEADLINE);
+    }
+    cluster.tally = Tally::default();
+    for &node in nodes.iter().cycle().take(count as usize) {
+        cluster.submit(node, &question);
+        cluster.run_for(seconds(20) / count);
+    }
+    cluster.finish(10 * DEADLINE)
+}
+
+#[test]
+fn the_first_seconds_of_an_overload_slow_linked_queries_on_no_seed() {
+    open_bug("AS2", "became", || {
+        for seed in 0..24 {
+            let [full, triple] = [13, 40].map(|count| {
+                after_a_calm(seed, count).percentile("from submission to the answer", 90).unwrap()
+            });
+            assert!(triple <= full.mul_f64(1.2), "seed {seed}: {full:?} became {triple:?}");
+        }
+    });
+}
+
 /// An overload takes a few seconds to show, and reads of one part and of many do not wait for each other.
 #[test]
 fn the_wait_of_linked_queries_does_not_grow_in_the_first_seconds_of_an_overload() {
     let [full, triple] = [13, 40].map(|count| {
-        let (tally, broken) = run_seeds(0..24, |seed| {
-            let (mut cluster, nodes, question) = linked(seed, Sizes::default(), u64::MAX);
-            cluster.pace.step = seconds(6);
-            for _ in 0..6 {
-                nodes.iter().for_each(|&node| _ = cluster.submit(node, &question));
-                cluster.await_endings(DEADLINE);
-            }
-            cluster.tally = Tally::default();
-            for &node in nodes.iter().cycle().take(count as usize) {
-                cluster.submit(node, &question);
-                cluster.run_for(seconds(20) / count);
-            }
-            cluster.finish(10 * DEADLINE)
-        });
+        let (tally, broken) = run_seeds(0..24, |seed| after_a_calm(seed, count));
         assert_eq!(broken, []);
         tally.percentile("from submission to the answer", 90).unwrap()
     });
@@ -890,4 +905,24 @@ fn follower_catches_up_beside(cold_askers: usize) -> bool {
 fn a_follower_that_is_minutes_behind_catches_up_beside_cold_queries() {
     assert!(follower_catches_up_beside(0));
     open_bug("Q700", "stays behind", || assert!(follower_catches_up_beside(8), "it stays behind"));
+}
+
+#[test]
+fn a_users_wait_does_not_grow_with_anothers_queries_of_the_same_size() {
+    let wait_behind = |earlier: usize| {
+        let (mut cluster, nodes) = cluster(0, 2, 2);
+        cluster.pace.best_luck = 1.0;
+        let mut ask = |user| {
+            let mut asker = Asker::new(&mut cluster, user, Strategy::Backward, seconds(16));
+            let query = asker.ask(&mut cluster, nodes[0]);
+            cluster.run_for(TICK);
+            query
+        };
+        (0..earlier).for_each(|_| _ = ask(1));
+        let own = ask(2);
+        assert!(cluster.run_until(DEADLINE, is_answered(own)));
+        cluster.wait(own).unwrap()
+    };
+    let [one, two] = [1, 2].map(wait_behind);
+    open_bug("AS3", "became", || assert!(two <= one.mul_f64(1.2), "{one:?} became {two:?}"));
 }

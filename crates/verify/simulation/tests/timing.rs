@@ -6,6 +6,7 @@ use contrail_simulation::{
     Burst, Hindrance, Rival, Shape, Tally, Upset, all_at_once, beside, burst, follow_up, hindered,
     run_seeds, saturated, under_load,
 };
+use contrail_testkit::open_bug;
 
 fn tally(seeds: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
     let (tally, broken) = run_seeds(0..seeds, run);
@@ -18,7 +19,10 @@ fn assert_adds_at_most(percent: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwi
 }
 
 fn assert_takes_at_most(percent: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) {
-    let tally = tally(8, run);
+    assert_worst_is_at_most(percent, &tally(8, run));
+}
+
+fn assert_worst_is_at_most(percent: u64, tally: &Tally) {
     let worst = tally.longest("wait for each second of the ideal").unwrap();
     assert!(worst <= Duration::from_millis(10 * percent), "{tally}");
 }
@@ -155,4 +159,16 @@ fn a_burst_on_an_idle_cluster_does_not_slow_the_queries_that_it_lets_in() {
             .map(|tally| tally.percentile("from submission to the answer", percent).unwrap());
         assert!(after <= before, "{percent}%: {before:?} became {after:?}");
     }
+}
+
+#[test]
+fn an_epoch_that_is_expensive_to_seal_never_adds_over_a_quarter() {
+    let tally = tally(64, |seed| hindered(seed, Shape::SMALL, Hindrance::DenseEpoch));
+    open_bug("AS1", "for each second", || assert_worst_is_at_most(125, &tally));
+}
+
+#[test]
+fn a_follow_up_after_a_loss_never_takes_over_three_fifths() {
+    let tally = tally(96, |seed| follow_up(seed, Shape::SMALL, true));
+    open_bug("AS1", "for each second", || assert_worst_is_at_most(60, &tally));
 }
