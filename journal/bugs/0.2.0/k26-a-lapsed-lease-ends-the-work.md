@@ -12,5 +12,6 @@
 **Cost.** A takeover from a frozen or dead machine takes 150 ms more, and one from a node that has lost only etcd a second more.
 
 **Tests.** `a_coordinator_whose_lease_has_lapsed_goes_on_if_no_other_has_come` pauses the node until its key has gone, and needed two attempts before the fix. `an_owner_regains_a_lapsed_key_unless_its_job_has_been_taken_or_cancelled` holds the fence.
+`a_starved_cluster_whose_etcd_keeps_stalling_ends_all_that_it_accepts` gives three nodes a part of one core, and stops etcd for 3 s in every 11.
 
 **Still open.** A node that stands still for over 3 s beside sound ones loses its jobs, as P20 demands, and a new planner still begins a link's later stages again: `a_link_that_loses_its_planner_goes_on_from_its_finished_stages`. Followers do not yet regain their keys. No starved campaign has been run on the fix.

@@ -37,6 +37,7 @@ mod shares;
 mod slow_nodes;
 mod spools;
 mod stalls;
+mod starvation;
 mod stored_answers;
 mod strangers;
 mod successors;
