@@ -6,12 +6,13 @@
 
 **Cause.** Two rules took the number of attempts for a sign that all nodes are cut off: the coordinator's own wait, and a reader's.
 
-**Fix.** Both now count only the coordinators in a row that lost the job alive, for seeming cut off. The last attempt that kept the job for good is gone; the wait just goes on doubling.
-Progress does not reset the count, or two nodes that cannot hear each other would take a long query in turns.
+**Fix.** Both now count only the coordinators that lost the job alive, for seeming cut off. The last attempt that kept the job for good is gone; the wait just goes on doubling.
+Progress does not reset the count, or two nodes that cannot hear each other would take a long query in turns. Only a coordinator that was sound for a minute does.
+The first version reset it at any other handover. On starved nodes, whose leases lapse in between, the wait would then never have grown.
 
 A lead of the same tester is mended too. The mark of progress was compared field by field, so a successor that had cut the run into fewer epochs was never forgiven its predecessors' deaths.
 
 **Cost.** A saved job has one more field.
 
-**Tests.** `a_query_that_has_often_changed_hands_is_still_taken_from_a_deaf_coordinator` timed out before the fix. `only_handovers_for_distrust_in_a_row_make_anybody_wait_longer` and
-`a_successor_that_replays_further_is_forgiven_though_it_has_crossed_fewer_epochs` were written with it.
+**Tests.** `a_query_that_has_often_changed_hands_is_still_taken_from_a_deaf_coordinator` timed out before the fix.
+`a_successor_that_replays_further_is_forgiven_though_it_has_crossed_fewer_epochs` was written with it.

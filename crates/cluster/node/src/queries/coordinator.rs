@@ -36,7 +36,7 @@ const CHECKS_PER_FIRST_MARK: u64 = 5;
 /// After this long without word from etcd, readers are sent to look for a successor.
 const DOUBT_AFTER: Duration = LEASE_LIFE.saturating_mul(2);
 /// A coordinator that has been cut off for this long lets another node try. The time doubles with
-/// each that has done so in a row, since all nodes may be in the same state.
+/// each that has done so, since all nodes may be in the same state.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(500);
 /// An attempt that was sound for this long has shown that not all nodes were.
 const SOUND_FOR_LONG: Duration = Duration::from_secs(60);
@@ -302,8 +302,8 @@ impl Coordinator {
             Stop::Postponed => self.pass_on_after(Duration::ZERO).await,
             Stop::LetGo => self.let_go().await,
             Stop::CutOff => {
-                let was_sound = self.attempt.age().saturating_sub(self.cut_off_timeout());
-                self.release(was_sound < SOUND_FOR_LONG).await;
+                self.record.lock().unwrap().failures.add_distrusted();
+                self.let_go().await;
             }
         }
     }
@@ -521,15 +521,13 @@ impl Coordinator {
     }
 
     async fn let_go(&self) {
-        self.release(false).await;
-    }
-
-    async fn release(&self, is_for_distrust: bool) {
         tracing::info!("letting go");
         self.attempt.abandon();
         let mut record = self.record();
         record.failures.let_go();
-        record.failures.note_handover(is_for_distrust);
+        if self.attempt.age().saturating_sub(self.cut_off_timeout()) >= SOUND_FOR_LONG {
+            record.failures.forget_distrusted();
+        }
         // If this fails the lease runs out, which does the same more slowly.
         _ = self.queries.query_store.release(&self.ownership, &record).await;
     }

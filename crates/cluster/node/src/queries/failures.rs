@@ -36,7 +36,7 @@ pub(super) struct FailureHistory {
     transient_failures: u32,
     #[serde(default, skip_serializing_if = "Setbacks::is_empty")]
     pub(super) setbacks: Setbacks,
-    /// How many coordinators in a row have lost the job alive, since they seemed cut off. All nodes may be in
+    /// How many coordinators have lost the job alive, since they seemed cut off. All nodes may be in
     /// that state, so each gets twice as long as the last. Progress does not lower this, since a handover loses it.
     #[serde(default)]
     distrusted: u32,
@@ -77,9 +77,13 @@ impl FailureHistory {
         self.distrusted
     }
 
-    /// For each end of an attempt that leaves the job to another.
-    pub(super) fn note_handover(&mut self, is_for_distrust: bool) {
-        self.distrusted = if is_for_distrust { self.distrusted.saturating_add(1) } else { 0 };
+    pub(super) fn add_distrusted(&mut self) {
+        self.distrusted = self.distrusted.saturating_add(1);
+    }
+
+    /// For a coordinator that has shown that not all nodes are cut off.
+    pub(super) fn forget_distrusted(&mut self) {
+        self.distrusted = 0;
     }
 
     /// The node of a transient failure gives way to the others.
@@ -226,16 +230,6 @@ mod tests {
         contrail_testkit::open_bug("K28", "given up", || {
             assert!(counts(|_| 0).iter().all(|&deaths| deaths < DEATHS_TO_FAIL), "it is given up");
         });
-    }
-
-    #[test]
-    fn only_handovers_for_distrust_in_a_row_make_anybody_wait_longer() {
-        let mut failures = FailureHistory::default();
-        let counts = [false, false, true, true, false, true].map(|is_for_distrust| {
-            failures.note_handover(is_for_distrust);
-            failures.distrusted()
-        });
-        assert_eq!(counts, [0, 0, 1, 2, 0, 1]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use super::query_store::{Owner, QuerySnapshot};
 
 /// With one doubt for each missed heartbeat, a coordinator outlasts one lost packet.
 const FIRST_DOUBTS_MAX: u32 = 3;
-/// The timeout doubles with each coordinator in a row that was distrusted, so that two nodes which cannot
+/// The timeout doubles with each coordinator that was distrusted, so that two nodes which cannot
 /// hear each other do not take a query in turns for ever.
 const DOUBLINGS_MAX: u32 = 6;
 const HEARTBEAT_GRACE: Duration = Duration::from_millis(50);

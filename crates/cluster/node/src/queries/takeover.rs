@@ -29,9 +29,8 @@ impl Queries {
             return Err(unavailable("this node is leaving"));
         }
         let Some(mut record) = saved.taken_by(roster.me()) else { return Ok(()) };
-        if saved.failures.holder().is_some() {
-            let is_alive = snapshot.owner.as_ref().is_some_and(|it| !roster.is_dead(it.peer.id));
-            record.failures.note_handover(is_alive);
+        if snapshot.owner.as_ref().is_some_and(|owner| !roster.is_dead(owner.peer.id)) {
+            record.failures.add_distrusted();
         }
         if let Some(holder) = saved.failures.holder().filter(|_| snapshot.owner.is_none()) {
             if holder == roster.me().peer.id && self.attempt(id).is_some_and(|it| it.is_running()) {
