@@ -8,11 +8,13 @@ use contrail_recording::RecordingId;
 use crate::{cluster, cluster::Cluster, output, values, words};
 
 const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
+/// In 1973. A lesser count is one of seconds, milliseconds or microseconds.
+const NANOSECONDS_MIN: u64 = 100_000_000_000_000_000;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
     /// Only from this time on, such as 2026-03-02T06:00:00Z
-    #[arg(long, value_parser = values::time)]
+    #[arg(long, value_parser = real_time)]
     since: Option<Time>,
     #[arg(long)]
     user: Option<String>,
@@ -25,6 +27,15 @@ pub(crate) struct Arguments {
     json: bool,
     #[command(flatten)]
     cluster: Cluster,
+}
+
+fn real_time(text: &str) -> Result<Time, String> {
+    match values::time(text).map_err(|error| error.to_string())? {
+        Time(1..NANOSECONDS_MIN) => {
+            Err("that is before 1973; a count must be one of nanoseconds".into())
+        }
+        time => Ok(time),
+    }
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::access::connect_to_etcd;
-use crate::api::code;
+use crate::api::{code, get};
 use crate::harness::{Site, echo, ended, eventually};
 use crate::outages::stream_with_rows;
 use crate::strangers::trusting;
@@ -26,6 +26,9 @@ async fn shares_and_the_audit_log_ignore_capitals_only_in_addresses() {
         assert_eq!(client.recording(recording).await.is_ok(), may_read, "{user}");
     }
     assert!(site.ok("audit --user ann.lee@example.com", "").await.contains("Ann.Lee@Example.com"));
+    assert_eq!(code(get(&site.client, "/v1/export").await), ErrorCode::UnknownRoute);
+    assert!(site.ok("audit --since 0", "").await.contains("GET /v1/export"));
+    assert_eq!(site.run("audit --since 1772431203", "").await.status.code(), Some(2));
     a_refused_query_is_audited_and_a_repeat_outlasts_its_recordings_name(&site).await;
 }
 

@@ -228,6 +228,20 @@ pub(super) async fn admit(
     Ok(response)
 }
 
+/// For a request that matches no route, and so gets the same reply with any token or none.
+pub(super) async fn audit_if_signed_in(
+    service: &dyn Service,
+    request: Request,
+    reply: Response,
+) -> Response {
+    let Ok(secret) = bearer(request.headers()) else { return reply };
+    let Ok(token) = service.authenticate(&secret).await else { return reply };
+    match PendingEntry::begin(service, &token, &request, RecordingRight::default()) {
+        Ok(entry) => entry.finish(reply).await,
+        Err(_) => reply,
+    }
+}
+
 fn check_before(response: &Response, is_list: bool) -> EtcdCheck {
     if response.extensions().get() == Some(&ErrorCode::Internal) {
         EtcdCheck::AfterDamage
@@ -291,7 +305,7 @@ async fn subject_of(
 }
 
 pub(super) fn pattern_of(request: &Request) -> &str {
-    request.extensions().get::<MatchedPath>().expect("the layer is on routes").as_str()
+    request.extensions().get::<MatchedPath>().map_or("an unknown route", MatchedPath::as_str)
 }
 
 /// Returns once the token has been revoked or has expired, or may no longer read the subject. A node

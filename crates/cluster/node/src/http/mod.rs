@@ -24,8 +24,9 @@ mod views;
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::{OriginalUri, State};
-use axum::http::{Method, header};
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Router, middleware};
 use contrail_api::{ApiError, ErrorCode, EventSide, Grouping, Moment, Note, Order, QueryState};
@@ -104,6 +105,8 @@ fn open_routes() -> Routes {
 
 fn assemble(service: Arc<dyn Service>, guarded: Router, open: Router) -> Router {
     let document = Bytes::from(openapi().to_json().expect("the document is JSON"));
+    let auditor = service.clone();
+    let unknown_route = move |request: Request| unknown_route(auditor.clone(), request);
     Router::from(shared_routes())
         .with_state(service.clone())
         .merge(guarded)
@@ -112,13 +115,15 @@ fn assemble(service: Arc<dyn Service>, guarded: Router, open: Router) -> Router 
         .merge(open)
         .merge(contrail_web::routes())
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
-        .fallback(unknown_route)
+        .fallback(unknown_route.clone())
         .method_not_allowed_fallback(unknown_route)
 }
 
-async fn unknown_route(method: Method, OriginalUri(uri): OriginalUri) -> ApiError {
+async fn unknown_route(service: Arc<dyn Service>, request: Request) -> Response {
+    let (method, uri) = (request.method(), request.uri());
     // The reply may never be read, so it repeats only the start of what the client chose.
     let message =
         format!("there is no {:.16} {:.200}; see /openapi.json", method.as_str(), uri.path());
-    ApiError::new(ErrorCode::UnknownRoute, message)
+    let refusal = ApiError::new(ErrorCode::UnknownRoute, message).into_response();
+    admission::audit_if_signed_in(&*service, request, refusal).await
 }
