@@ -25,6 +25,16 @@ pub struct LabelChange {
     pub started_unix_milliseconds: Option<u64>,
 }
 
+/// What keeps a repeat of a change from undoing a later one.
+#[derive(Clone, Copy)]
+enum Fence<'a> {
+    /// The change can undo nothing.
+    None,
+    Version(ClaimVersion),
+    /// The open upload whose tags are passed on. The same transaction notes that in it.
+    Copy(&'a Seen<Folder>),
+}
+
 impl LabelChange {
     pub(crate) fn apply(&self, label: &Label) -> Result<Label, Error> {
         let mut label = label.clone();
@@ -104,34 +114,36 @@ impl Catalog {
         change: impl Fn(&Label) -> Result<Label, Error>,
     ) -> Result<Entry, Error> {
         self.choose(id, &target.into(), user).await?;
-        let changed = self.relabel(target.claim, Some(target), user, change).await?;
+        let changed = self.relabel(target.claim, Fence::Version(target), user, change).await?;
         changed.ok_or(Error::UnknownRecording(id))
     }
 
-    /// For a new upload that turns out to be a saved claim. The claim gets the upload's tags and a
+    /// For a new upload that turns out to be a saved claim. The claim gets the tags of any `copy`, and a
     /// new version. So the store too knows that its age begins again, and no deletion that was asked
     /// for earlier can reach it. `None` if it is being deleted.
     pub(crate) async fn claim_again(
         &self,
         name: UploadId,
         user: &User,
-        tags: &LabelChange,
+        copy: Option<&Seen<Folder>>,
     ) -> Result<Option<Entry>, Error> {
+        let tags = copy.map(|copy| copy.value.label.as_tags()).unwrap_or_default();
         let renew = |label: &Label| {
             Ok(Label { version: number_after(label.version), ..tags.apply(label)? })
         };
-        self.relabel(name, None, user, renew).await?;
+        self.relabel(name, copy.map_or(Fence::None, Fence::Copy), user, renew).await?;
         Ok(self.renew(name).await?.map(|renewal| renewal.entry))
     }
 
-    /// The only way in which a user changes a label. `None` if the claim is gone.
+    /// The only way in which a user changes a label. `None` if the claim is gone, or a copy has changed.
     async fn relabel(
         &self,
         name: UploadId,
-        target: Option<ClaimVersion>,
+        fence: Fence<'_>,
         user: &User,
         change: impl Fn(&Label) -> Result<Label, Error>,
     ) -> Result<Option<Entry>, Error> {
+        let target = if let Fence::Version(target) = fence { Some(target) } else { None };
         for _ in 0..ATTEMPTS_MAX {
             let Some(folder) = self.reconcile(name).await? else { return Ok(None) };
             let Some(mut entry) = folder.value.entry(name) else { return Ok(None) };
@@ -143,7 +155,15 @@ impl Catalog {
                 if label.name != entry.label.name && self.is_taken(&label.name).await? {
                     return Err(Error::NameTaken(label.name));
                 }
-                let room = self.check_room_for_label(user, &entry.label, &label).await?;
+                let mut room = self.check_room_for_label(user, &entry.label, &label).await?;
+                if let Fence::Copy(copy) = fence {
+                    if !self.change([copy.unchanged()], []).await? {
+                        return Ok(None);
+                    }
+                    let passed = Folder { tags_passed_to: Some(name), ..copy.value.clone() };
+                    room.conditions.push(copy.unchanged());
+                    room.changes.push(copy.replace(&passed));
+                }
                 label.version = number_after(entry.label.version);
                 entry.label = label.clone();
                 let relabelled = Folder { label, ..folder.value.clone() };

@@ -153,6 +153,9 @@ pub(crate) struct Folder {
     /// Whether a full store has refused this open upload, and its sender has not come back since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_refused: bool,
+    /// The saved claim that has got the tags of this second copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) tags_passed_to: Option<UploadId>,
     /// Whether the upload was resumed, and so has chunks that may have been damaged meanwhile.
     /// A recorder never resumes one.
     #[serde(default)]
@@ -466,6 +469,7 @@ impl Folder {
             lengths_allowed: 0,
             is_spooled: false,
             is_refused: false,
+            tags_passed_to: None,
             label_mark: 0,
             may_be_acknowledged: false,
             kept_until_unix_seconds: 0,

@@ -103,7 +103,7 @@ impl Catalog {
         if let Some(id) = recording
             && let Some(entry) = self.claim_of(id, &user.name, Some(&label.name)).await?
             && label.as_tags().apply(&entry.label)? == entry.label
-            && self.claim_again(entry.folder, user, &LabelChange::default()).await?.is_some()
+            && self.claim_again(entry.folder, user, None).await?.is_some()
         {
             return Ok(entry.folder);
         }
@@ -142,6 +142,7 @@ impl Catalog {
                 && folder.recording == recording
                 && folder.label.name == label.name
                 && folder.label.tags == label.tags
+                && folder.tags_passed_to.is_none()
         };
         // The try before may have worked, though etcd said otherwise.
         let found = open.iter().find(|(name, folder)| *name == upload || resumes(&folder.value));
@@ -521,8 +522,10 @@ impl Catalog {
         own: &Seen<Folder>,
         contents: &Contents,
     ) -> Result<Option<Entry>, Error> {
-        let tags = own.value.label.as_tags();
-        let Some(entry) = self.claim_again(saved, user, &tags).await? else { return Ok(None) };
+        let has_news = own.value.tags_passed_to != Some(saved) && !own.value.label.tags.is_empty();
+        let entry = self.claim_again(saved, user, has_news.then_some(own)).await?;
+        // Passing its tags on has changed the upload.
+        let Some(entry) = entry.filter(|_| !has_news) else { return Ok(None) };
         match self.mend(saved, upload, contents).await {
             Err(Error::UnknownUpload(_)) => return Ok(None),
             outcome => outcome?,

@@ -39,7 +39,10 @@ async fn every_route_but_the_probes_and_sign_on_needs_a_token(site: &Site) {
         }
     }
     open.dedup();
-    assert_eq!(open, ["/healthz", "/readyz", "/v1/sign-on", "/v1/sign-on/device"]);
+    assert_eq!(
+        open,
+        ["/healthz", "/readyz", "/v1/keep-alive", "/v1/sign-on", "/v1/sign-on/device"]
+    );
     assert!(http.get(url.replace("https", "http") + "/healthz").send().await.is_err());
 }
 

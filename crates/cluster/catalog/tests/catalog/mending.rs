@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use contrail_catalog::{Catalog, Entry, Error, Shelf, UploadId};
+use contrail_catalog::{Catalog, Entry, Error, LabelChange, Shelf, UploadId};
 use contrail_recording::ChunkHash;
 use contrail_store::ChunkCache;
 use object_store::ObjectStoreExt;
 
-use crate::fixture::{Fixture, Sample, named, user};
+use crate::fixture::{Commands, Fixture, Sample, named, user};
 
 /// Keeps the size.
 async fn damage(fixture: &Fixture, folder: UploadId, name: &str) {
@@ -374,4 +374,23 @@ async fn rot_in_a_large_run_stops_the_very_next_acknowledgement() {
     const SYMPTOM: &str = "it is found only in its turn";
     let count = lengths_over_a_rotten_chunk(256 << 10).await;
     contrail_testkit::open_bug("K6", SYMPTOM, || assert_eq!(count, 0, "{SYMPTOM}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_copy_passes_its_labels_on_once_however_often_its_manifest_is_sent() {
+    let (fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
+    let catalog = &fixture.catalog;
+    let state = |value: &str| LabelChange {
+        tags: [("state".into(), Some(value.into()))].into(),
+        ..named("run")
+    };
+    sample.upload(catalog).await.unwrap();
+    let upload = catalog.begin(&ada, &state("open"), Some(sample.id)).await.unwrap();
+    let first_step = sample.finish(&catalog.clone().with_check_step(Duration::ZERO), upload).await;
+    assert!(matches!(first_step, Err(Error::Checking { .. })));
+    assert_eq!(catalog.describe(sample.id).await.unwrap().label.tags["state"], "open");
+    catalog.relabel_named(sample.id, None, &ada, &state("closed")).await.unwrap();
+    let rerun = catalog.begin(&ada, &state("open"), Some(sample.id)).await.unwrap();
+    assert_eq!(sample.finish(catalog, upload).await.unwrap().label.tags["state"], "closed");
+    assert_eq!(sample.finish(catalog, rerun).await.unwrap().label.tags["state"], "open");
 }

@@ -478,7 +478,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
             ErrorCode::MalformedRequest
         }
         Error::Checking { .. } => return ApiError::busy(error, 1),
-        Error::TooManyUploads(_) => ErrorCode::Busy,
+        Error::TooManyUploads(_) => return ApiError::busy(error, 60),
         Error::NotDurable(_)
         | Error::Reclaiming
         | Error::Unconfirmed
