@@ -8,4 +8,4 @@
 
 **The fix.** `timer` is sent only if there is no `clock`.
 
-**Tests.** Only its finder's script, under libfaketime.
+**Tests.** `a_step_of_the_hosts_clock_does_not_end_the_next_sleep`.

@@ -1,4 +1,4 @@
-# E7. A restart beside a stalled backend threw written megabytes away (mended for large buffers)
+# E7. A restart beside a stalled backend threw written megabytes away (mended for backends)
 
 **Found by.** The tester of the recorder's fixes.
 
@@ -8,10 +8,18 @@
 in the host's socket.
 
 **The fix.** The window opens only while a third of that socket's buffer is free, so a large buffer takes all of it. And the kit no
-longer resets a backend because a write to it was waiting. With a buffer under about 1.5 MB, as on a slow link, the recorder can
-still hold up to 512 KiB. A stop or a kill then loses those and the buffer, with a reset. An exact fix needs an answer to
-every write, which we did not try. A client of a program's only thread can lose 4 MiB and one write in the same way, since that
-thread ignores the window so as not to stall other clients.
+longer resets a backend because a write to it was waiting.
 
-**Tests.** `a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill`. What is left:
+Behind a slow link the buffer is smaller than that window. So the recorder now grants each connection a quarter of its socket's
+buffer, and the kit never writes more. An answer to every write would be as exact, at two more events each. A program's only thread now
+waits for a stalled client too, unless another client waits. The cost is that a long reply takes several outputs: of about 20 KB on a
+new connection over a real network.
+
+**Not mended, for clients.** Two rules forbid it. A reply that a stop has cut must end in a reset, and Linux drops a socket's unsent bytes
+with a reset. And a slow client may not stall another, so beside one that waits, the only thread's write must succeed though the socket is full.
+The client sees the reset in both cases.
+
+**Tests.** `a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill`,
+`a_stalled_backend_behind_a_slow_link_gets_all_that_was_written_before_a_kill`,
+`a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_kill`. What is left:
 `a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_stop`.

@@ -17,6 +17,8 @@ use crate::control::{Ends, SocketOption};
 
 /// A guest that sends more than this ahead of a peer is made to wait.
 const MOST_UNSENT_BYTES: usize = 4 << 20;
+/// A guest hears of its bytes at the latest when this many have been sent.
+const MOST_UNACKNOWLEDGED_BYTES: usize = 128 << 10;
 
 /// Dropping it closes it. Its peer gets a reset, and not a clean end, if any bytes were still unsent.
 #[derive(Debug)]
@@ -38,11 +40,17 @@ pub(crate) struct Connection {
     pub(crate) output: Output,
     /// The guest wants a reset even if every byte is sent.
     resets_on_close: bool,
+    /// The guest holds bytes that its program has not read.
+    guest_has_unread: bool,
+    /// Bytes of it wait for a guest that is busy.
+    inbox_has_unread: bool,
     /// Why nothing more can be sent. What had arrived by then can still be read.
     pub(crate) failure: Option<ErrorKind>,
     pub(crate) guest_knows_of_failure: bool,
     /// Bytes that were written, and that the guest has not been told of.
     pub(crate) unacknowledged: usize,
+    /// What the guest was last told that it may send.
+    window: usize,
     /// The guest will be told of them once the socket has room.
     pub(crate) owes_notice: bool,
     unsent: VecDeque<u8>,
@@ -97,9 +105,12 @@ impl Connection {
             is_unserved,
             output: Output::Open,
             resets_on_close: false,
+            guest_has_unread: false,
+            inbox_has_unread: false,
             failure: None,
             guest_knows_of_failure: false,
             unacknowledged: 0,
+            window: usize::MAX,
             owes_notice: false,
             unsent: VecDeque::new(),
             progressed_at: Instant::now(),
@@ -144,7 +155,17 @@ impl Connection {
                 self.resets_on_close = is_on;
                 return self.choose_how_to_close();
             }
+            SocketOption::Unread(has_unread) => {
+                self.guest_has_unread = has_unread;
+                return self.choose_how_to_close();
+            }
         };
+    }
+
+    pub(crate) fn set_inbox_has_unread(&mut self, has_unread: bool) {
+        if std::mem::replace(&mut self.inbox_has_unread, has_unread) != has_unread {
+            self.choose_how_to_close();
+        }
     }
 
     pub(crate) fn wants_reading(&self) -> bool {
@@ -203,6 +224,17 @@ impl Connection {
         poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0)
     }
 
+    /// How many bytes a socket that has room is sure to take, since Linux counts its own overhead too.
+    pub(crate) fn renew_window(&mut self) -> usize {
+        let buffer_bytes = sockopt::socket_send_buffer_size(&self.socket);
+        self.window = buffer_bytes.map_or(MOST_UNACKNOWLEDGED_BYTES, |bytes| bytes / 4);
+        self.window
+    }
+
+    pub(crate) fn is_due_for_notice(&self) -> bool {
+        self.unacknowledged >= MOST_UNACKNOWLEDGED_BYTES.min(self.window / 2)
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.unsent.len() > MOST_UNSENT_BYTES
     }
@@ -249,7 +281,8 @@ impl Connection {
 
     /// Linux is told beforehand, so that the choice holds even if the recorder is killed.
     fn choose_how_to_close(&self) {
-        let resets = self.resets_on_close || self.is_unserved || self.has_unsent();
+        let has_unread = self.guest_has_unread || self.inbox_has_unread;
+        let resets = self.resets_on_close || self.is_unserved || has_unread || self.has_unsent();
         _ = sockopt::set_socket_linger(&self.socket, resets.then_some(Duration::ZERO));
     }
 
@@ -277,6 +310,14 @@ impl Connection {
         self.output = self.output.max(output);
         if self.output == Output::ShutDown && self.unsent.is_empty() && self.failure.is_none() {
             _ = self.socket.shutdown(Shutdown::Write);
+        }
+    }
+
+    /// For a guest that closes it. If its program had left bytes unread, it would abort instead.
+    pub(crate) fn note_all_read(&mut self) {
+        if self.guest_has_unread || self.inbox_has_unread {
+            (self.guest_has_unread, self.inbox_has_unread) = (false, false);
+            self.choose_how_to_close();
         }
     }
 

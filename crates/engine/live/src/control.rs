@@ -54,8 +54,12 @@ pub(crate) enum SocketOption {
     KeepIdle(Duration),
     KeepInterval(Duration),
     KeepCount(u32),
-    UserTimeout { milliseconds: u32 },
+    UserTimeout {
+        milliseconds: u32,
+    },
     ResetOnClose(bool),
+    /// Whether the guest holds bytes that its program has not read.
+    Unread(bool),
 }
 
 #[derive(Debug)]
@@ -64,11 +68,13 @@ pub(crate) enum Notice {
         channel: Channel,
         ends: Ends,
         guest_port: u16,
+        window: usize,
     },
     Connected {
         channel: Channel,
         ends: Ends,
         ticket: u32,
+        window: usize,
     },
     Failed {
         ticket: u32,
@@ -82,8 +88,12 @@ pub(crate) enum Notice {
     TimedOut(Channel),
     /// Nothing more can be sent on a paused connection. Its remaining input ends with a reset.
     Broken(Channel),
-    /// This many more of the guest's bytes have left the recorder.
-    Sent(Channel, usize),
+    /// This many more of the guest's bytes have left the recorder, and a `window` of further ones can.
+    Sent {
+        channel: Channel,
+        count: usize,
+        window: usize,
+    },
     /// This many messages follow at once.
     Ready(usize),
     Timer,
@@ -149,6 +159,7 @@ impl SocketOption {
             "keep-interval" => SocketOption::KeepInterval(Duration::from_secs(value.into())),
             "keep-count" => SocketOption::KeepCount(value),
             "reset-on-close" => SocketOption::ResetOnClose(value != 0),
+            "unread" => SocketOption::Unread(value != 0),
             "user-timeout" => SocketOption::UserTimeout { milliseconds: value },
             _ => return None,
         })
@@ -158,11 +169,11 @@ impl SocketOption {
 impl fmt::Display for Notice {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Notice::Open { channel, ends, guest_port } => {
-                write!(formatter, "open {channel} {ends} {guest_port}")
+            Notice::Open { channel, ends, guest_port, window } => {
+                write!(formatter, "open {channel} {ends} {guest_port} {window}")
             }
-            Notice::Connected { channel, ends, ticket } => {
-                write!(formatter, "connected {channel} {ends} {ticket}")
+            Notice::Connected { channel, ends, ticket, window } => {
+                write!(formatter, "connected {channel} {ends} {ticket} {window}")
             }
             Notice::Failed { ticket, reason } => {
                 let reason = match reason {
@@ -178,7 +189,9 @@ impl fmt::Display for Notice {
             Notice::Reset(channel) => write!(formatter, "reset {channel}"),
             Notice::TimedOut(channel) => write!(formatter, "reset {channel} timeout"),
             Notice::Broken(channel) => write!(formatter, "broken {channel}"),
-            Notice::Sent(channel, count) => write!(formatter, "sent {channel} {count}"),
+            Notice::Sent { channel, count, window } => {
+                write!(formatter, "sent {channel} {count} {window}")
+            }
             Notice::Ready(count) => write!(formatter, "ready {count}"),
             Notice::Timer => write!(formatter, "timer"),
             Notice::Alarm => write!(formatter, "alarm"),

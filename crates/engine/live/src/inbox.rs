@@ -56,7 +56,11 @@ impl Inbox {
     }
 
     pub(crate) fn has_bytes_of(&self, channel: Channel) -> bool {
-        self.messages.iter().any(|message| message.0 == channel)
+        self.channels().any(|each| each == channel)
+    }
+
+    pub(crate) fn channels(&self) -> impl Iterator<Item = Channel> {
+        self.messages.iter().map(|message| message.0)
     }
 
     /// Up to `capacity` bytes of the oldest message.

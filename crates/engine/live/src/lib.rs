@@ -325,7 +325,7 @@ impl Bridge {
             Request::Close(channel) if self.inbox.has_bytes_of(channel) => {
                 self.network.abort(channel);
             }
-            Request::Close(channel) => self.network.end_output(channel, Output::Closed),
+            Request::Close(channel) => self.network.close(channel),
             Request::Shutdown(channel) => self.network.end_output(channel, Output::ShutDown),
             Request::Pause(channel) => self.set_paused(channel, true),
             Request::Resume(channel) => self.set_paused(channel, false),
@@ -429,6 +429,7 @@ impl Traffic for Bridge {
     }
 
     fn has_lost_patience(&mut self) -> bool {
+        self.network.note_unread(&self.inbox);
         self.network.flush();
         self.standard_output.flush(Duration::ZERO, &mut self.inbox);
         let has_run_out = self.exit_timer().is_some_and(ExitTimer::has_run_out);

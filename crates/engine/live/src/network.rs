@@ -30,7 +30,7 @@ use crate::{
     ports::Ports,
 };
 
-/// How many bytes of one connection a guest should leave unacknowledged.
+/// The most that a guest should send on a connection at once.
 pub(crate) const SEND_WINDOW: usize = 256 << 10;
 /// In place of [`MOST_CONNECTIONS`], for a guest that speaks version 2 or later.
 const MOST_CONNECTIONS_OF_A_SERVICE: usize = 10_000;
@@ -59,6 +59,8 @@ pub(crate) struct Network {
     queue: Vec<Channel>,
     /// The connections that the guest has closed, and whose last bytes are still to be sent.
     lingering: BTreeSet<Channel>,
+    /// Those whose bytes were last found waiting for a busy guest.
+    with_unread: BTreeSet<Channel>,
     next_channel: Channel,
     /// The guest may not have heard of the connections from this one on.
     first_unannounced: Channel,
@@ -87,6 +89,7 @@ impl Network {
             most_descriptors: claim_descriptors(),
             queue: Vec::new(),
             lingering: BTreeSet::new(),
+            with_unread: BTreeSet::new(),
             next_channel: FIRST_CHANNEL,
             first_unannounced: FIRST_CHANNEL,
             refused_clients: 0,
@@ -112,6 +115,7 @@ impl Network {
 
     /// Waits up to `patience` for anything to happen. Each connection gives at most one message.
     pub(crate) fn collect(&mut self, patience: Duration, inbox: &mut Inbox) {
+        self.note_unread(inbox);
         self.first_unannounced = self.next_channel;
         self.ports.settle(Instant::now(), self.warn);
         self.accept_clients(inbox);
@@ -130,6 +134,16 @@ impl Network {
         acknowledge(channel, connection, inbox);
         if connection.failure.is_some() {
             self.enqueue(channel);
+        }
+    }
+
+    /// The peers whose bytes wait in `inbox` get a reset if the recorder is killed.
+    pub(crate) fn note_unread(&mut self, inbox: &Inbox) {
+        let before = std::mem::replace(&mut self.with_unread, inbox.channels().collect());
+        for channel in before.symmetric_difference(&self.with_unread) {
+            if let Some(connection) = self.connections.get_mut(channel) {
+                connection.set_inbox_has_unread(self.with_unread.contains(channel));
+            }
         }
     }
 
@@ -178,6 +192,11 @@ impl Network {
         if connection.wants_reading() {
             self.enqueue(channel);
         }
+    }
+
+    pub(crate) fn close(&mut self, channel: Channel) {
+        self.connections.entry(channel).and_modify(Connection::note_all_read);
+        self.end_output(channel, Output::Closed);
     }
 
     /// The bytes that the guest has sent still reach the peer.
@@ -278,7 +297,8 @@ impl Network {
         }
         let ends = Ends { peer, local: socket.local_addr()? };
         let channel = self.add(socket, peer, Origin::Accepted)?;
-        inbox.notify(Notice::Open { channel, ends, guest_port });
+        let window = self.connections.get_mut(&channel).expect("it was added").renew_window();
+        inbox.notify(Notice::Open { channel, ends, guest_port, window });
         Ok(())
     }
 
@@ -316,7 +336,10 @@ impl Network {
         connection.is_queued = false;
         if let Origin::Dialling { ticket } = connection.origin {
             match connection.ends() {
-                Ok(Some(ends)) => inbox.notify(Notice::Connected { channel, ends, ticket }),
+                Ok(Some(ends)) => {
+                    let window = connection.renew_window();
+                    inbox.notify(Notice::Connected { channel, ends, ticket, window });
+                }
                 Ok(None) => return,
                 Err(error) => {
                     inbox.notify(Notice::Failed { ticket, reason: error.kind() });
@@ -397,11 +420,12 @@ fn claim_descriptors() -> usize {
 }
 
 /// Bytes that only the recorder holds are lost with it. So the guest's window opens only while the
-/// socket is likely to take all of it.
+/// socket can take all of it.
 fn acknowledge(channel: Channel, connection: &mut Connection, inbox: &mut Inbox) {
-    let is_due = inbox.version >= Version::Two && connection.unacknowledged >= SEND_WINDOW / 2;
+    let is_due = inbox.version >= Version::Two && connection.is_due_for_notice();
     connection.owes_notice = is_due && !connection.socket_has_room();
     if is_due && !connection.owes_notice {
-        inbox.notify(Notice::Sent(channel, std::mem::take(&mut connection.unacknowledged)));
+        let count = std::mem::take(&mut connection.unacknowledged);
+        inbox.notify(Notice::Sent { channel, count, window: connection.renew_window() });
     }
 }

@@ -52,11 +52,12 @@ bool address_is_taken(const struct stream *socket, const struct endpoint *wanted
     return false;
 }
 
-void connections_mention_unaccepted(void) {
+bool connections_mention_unaccepted(void) {
     struct stream *client = unaccepted;
     while (client && (client->channel == NO_CHANNEL || client->output_has_ended))
         client = client->next;
     if (client) stream_set_paused(client, true);
+    return client;
 }
 
 static struct stream *offer(struct endpoint remote, struct endpoint local) {
@@ -72,6 +73,7 @@ static struct stream *offer(struct endpoint remote, struct endpoint local) {
 
 void connection_arrived(uint32_t channel, struct endpoint remote, struct endpoint local) {
     if (!stream_on_channel(channel)) stream_attach(offer(remote, local), channel);
+    streams_note_waiting_client();
 }
 
 static void reset_clients_of(uint16_t port) {

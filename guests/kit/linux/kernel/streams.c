@@ -15,6 +15,8 @@ enum {
 size_t send_window;
 /* The streams that have a channel. */
 static struct stream *buckets[BUCKET_COUNT];
+/* The client for which the only thread waits. */
+static struct stream *awaited_client;
 
 static void for_each_channel(void (*visit)(struct stream *)) {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
@@ -25,12 +27,13 @@ static void cut_off(struct stream *stream) {
     if (stream->family) stream->output_has_ended = true;
 }
 
-/* How many bytes the next write may take. A stream that is not full takes a whole window, so that
- * few replies are split. */
+/* How many bytes the next write may take. Any that the host's socket has no room for would be lost
+ * with the recorder, though their write had succeeded. */
 static size_t room_of(const struct stream *stream) {
     if (stream->peer) return buffer_length(&stream->peer->unread) < PIPE_BYTES ? PIPE_BYTES : 0;
     if (!stream->family || !send_window) return SIZE_MAX;
-    return stream->unacknowledged < send_window ? send_window : 0;
+    size_t window = stream->window ?: 2 * send_window;
+    return stream->unacknowledged < window ? MIN(window - stream->unacknowledged, send_window) : 0;
 }
 
 long stream_take_error(struct stream *stream) {
@@ -74,11 +77,24 @@ static long read_stream(struct file *file, void *bytes, size_t capacity, int fla
     return length;
 }
 
-/* If the only thread waited for a client, that client could stall all the others for good. So the
- * recorder gets every byte, and does the waiting. It drops a client that keeps others waiting. */
-static bool ignores_window(const struct stream *stream, int flags) {
+static bool could_stall_all_clients(const struct stream *stream, int flags) {
     return stream->origin == ACCEPTED && stream->channel != NO_CHANNEL && thread_count == 1 &&
            !(flags & MSG_DONTWAIT) && !stream->file.write_timeout;
+}
+
+static bool another_client_waits(const struct stream *slow) {
+    if (connections_mention_unaccepted()) return true;
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
+        for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket) {
+            bool is_live = each != slow && each->origin == ACCEPTED && !each->output_has_ended;
+            if (is_live && (each->is_unanswered || buffer_length(&each->unread) > 0)) return true;
+        }
+    return false;
+}
+
+void streams_note_waiting_client(void) {
+    if (awaited_client) file_changed(&awaited_client->file);
+    awaited_client = NULL;
 }
 
 static bool is_due_for_a_look(struct stream *stream) {
@@ -92,22 +108,27 @@ static long write_stream(struct file *file, const void *bytes, size_t length, in
     struct stream *stream = (struct stream *)file;
     if (stream->type == SOCK_DGRAM) return unsupported("UDP", ENETUNREACH);
     if (stream->state == CONNECTING) return -EAGAIN;
-    bool may_stall = ignores_window(stream, flags) && room_of(stream) == 0;
+    bool may_stall = could_stall_all_clients(stream, flags) && room_of(stream) < length;
     if (may_stall || is_due_for_a_look(stream)) traffic_poll_if_live();
-    if (may_stall) connections_mention_unaccepted();
-    if (may_stall && traffic_has_ended) cut_off(stream);
+    if (may_stall && traffic_has_ended && stream->unacknowledged >= send_window) cut_off(stream);
 
     stream->is_held_back = true;
     if (stream->state != CONNECTED || stream->output_has_ended) return error_or(stream, EPIPE);
-    size_t room = ignores_window(stream, flags) ? SIZE_MAX : room_of(stream);
+    /* The only thread waits for a client only while no other waits for it. Then the recorder gets
+     * every byte, and does the waiting. It drops a client that goes on keeping others waiting. */
+    bool must_go_on = may_stall && (traffic_has_ended || another_client_waits(stream));
+    size_t room = must_go_on ? SIZE_MAX : room_of(stream);
+    if (room == 0 && may_stall) awaited_client = stream;
     if (room == 0) return -EAGAIN;
     stream->is_held_back = length > room;
     stream->is_unanswered = false;
     stream->was_written_since_stop = traffic_is_stopping;
-    length = MIN(length, room);
+    /* The room comes from the lengths of earlier writes, on which this one's must not depend. */
+    if (length > room) length = __kit_untainted(room);
     if (stream->peer) {
         stream_deliver(stream->peer, bytes, length);
     } else {
+        unread_tell();
         contrail_send(bytes, length, stream->channel);
         stream->unacknowledged += length;
     }
@@ -171,6 +192,7 @@ void exit_process(int code) {
 static void close_stream(struct file *file) {
     struct stream *stream = (struct stream *)file;
     socket_withdraw(stream);
+    if (awaited_client == stream) awaited_client = NULL;
     if (stream->channel != NO_CHANNEL) {
         UNLINK(buckets[stream->channel % BUCKET_COUNT], stream, next_in_bucket);
         close_channel(stream);
@@ -236,6 +258,7 @@ void stream_deliver(struct stream *stream, const void *bytes, size_t length) {
         else traffic_request("abort %u\n", stream->channel);
         stream_fail(stream, ENOBUFS);
     }
+    if (stream->origin == ACCEPTED && stream != awaited_client) streams_note_waiting_client();
     file_changed(&stream->file);
 }
 

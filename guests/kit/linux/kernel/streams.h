@@ -34,12 +34,17 @@ struct stream {
     struct buffer unread;
     /* Bytes that were sent, and that the recorder has not yet said it has passed on. */
     size_t unacknowledged;
+    /* How many of those the host's socket is sure to take, or 0 if the recorder has not said. */
+    size_t window;
     bool input_has_ended, output_has_ended, is_paused;
     /* Its last write did not take all that the program had. */
     bool is_held_back;
     /* It was read from since it was last written to. */
     bool is_unanswered;
     bool was_written_since_stop;
+    /* What the recorder was last told of `unread`, and whether that may be out of date. */
+    bool is_said_to_have_unread, has_news_of_unread;
+    struct stream *next_with_news;
     /* How often it was written to since `traffic_intakes` was `intakes`. */
     unsigned unchecked_writes, intakes;
     /* A failure that the program has not yet been told of. */
@@ -82,6 +87,8 @@ void stream_end_input(struct stream *stream);
 void stream_break(struct stream *stream, int error);
 /* The other end is gone. What it had sent can be read, and then comes the error. */
 void stream_fail(struct stream *stream, int error);
+/* A client has come, or has sent something. */
+void streams_note_waiting_client(void);
 /* The traffic has ended. */
 void streams_end_all_input(void);
 /* The program is about to be ended, though it has not finished its work. */
@@ -95,14 +102,17 @@ void unread_take(struct stream *stream, size_t length);
 /* Lets more come, if there are fewer than `length`. */
 void unread_want(struct stream *stream, size_t length);
 void unread_free(struct stream *stream);
+/* Tells the recorder which sockets have unread bytes, so that their peers get a reset if it is
+ * killed. That is due before the program waits, computes for long, or does what others can see. */
+void unread_tell(void);
 
 /* connections.c */
 void connection_arrived(uint32_t channel, struct endpoint remote, struct endpoint local);
 void connection_established(uint32_t ticket, uint32_t channel, struct endpoint local);
 void connection_failed(uint32_t ticket, int error);
 bool listener_is_ready(const struct stream *listener);
-/* Lets the recorder know if a client waits to be accepted. */
-void connections_mention_unaccepted(void);
+/* Whether a client waits to be accepted. If so, this lets the recorder know. */
+bool connections_mention_unaccepted(void);
 /* Whether a listener has the address that this socket wants. */
 bool address_is_taken(const struct stream *socket, const struct endpoint *wanted);
 /* Ends a socket's listening or dialling. */

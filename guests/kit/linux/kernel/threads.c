@@ -136,6 +136,7 @@ void thread_note_busy(void) {
 
 void __kit_end_slice(void) {
     begin_slice();
+    unread_tell();
     if (thread_count == 1 && timers_earliest() == NEVER) return;
     thread_yield();
     signals_deliver();

@@ -96,6 +96,7 @@ static void obey_for_channel(const char *verb, uint32_t channel, char *rest) {
         if (is_open)
             connection_arrived(channel, remote, (struct endpoint){local.address, last_field});
         else connection_established(last_field, channel, local);
+        if ((stream = stream_on_channel(channel))) stream->window = next_untainted(&rest);
     } else if (is_reset || strcmp(verb, "eof") == 0) {
         if (!stream) host_file_end(channel, !is_reset);
         else if (!is_reset) stream_end_input(stream);
@@ -104,6 +105,7 @@ static void obey_for_channel(const char *verb, uint32_t channel, char *rest) {
         stream_break(stream, ECONNRESET);
     } else if (stream && strcmp(verb, "sent") == 0) {
         stream->unacknowledged -= next_untainted(&rest);
+        stream->window = next_untainted(&rest);
         file_changed(&stream->file);
     }
 }
@@ -133,6 +135,7 @@ static void obey(char *rest, bool is_waiting) {
 }
 
 static void receive(bool is_waiting) {
+    if (ready_messages == 0) unread_tell();
     struct contrail_message received = is_holding ? held : machine_recv(message, MESSAGE_BYTES);
     is_holding = false;
     is_caught_up = false;

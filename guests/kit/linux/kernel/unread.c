@@ -15,6 +15,7 @@ enum {
 };
 
 static size_t held_bytes;
+static struct stream *with_news;
 
 static size_t held_by(const struct stream *stream) {
     bool counts = stream->channel != NO_CHANNEL && buffer_length(&stream->unread) > 0;
@@ -27,10 +28,29 @@ void stream_set_paused(struct stream *stream, bool is_paused) {
     traffic_request("%s %u\n", is_paused ? "pause" : "resume", stream->channel);
 }
 
+static void note_change(struct stream *stream) {
+    bool has_host_socket = traffic_is_live && stream->family && stream->channel != NO_CHANNEL;
+    if (!has_host_socket || stream->has_news_of_unread) return;
+    stream->has_news_of_unread = true;
+    stream->next_with_news = with_news;
+    with_news = stream;
+}
+
+void unread_tell(void) {
+    for (struct stream *stream; (stream = with_news); with_news = stream->next_with_news) {
+        bool has_unread = buffer_length(&stream->unread) > 0;
+        if (has_unread != stream->is_said_to_have_unread)
+            traffic_request("option %u unread %d\n", stream->channel, has_unread);
+        stream->is_said_to_have_unread = has_unread;
+        stream->has_news_of_unread = false;
+    }
+}
+
 bool unread_add(struct stream *stream, const void *bytes, size_t length) {
     size_t held_before = held_by(stream);
     if (!buffer_reserve(&stream->unread, length)) return false;
     buffer_append(&stream->unread, bytes, length);
+    note_change(stream);
     held_bytes += held_by(stream) - held_before;
     if (buffer_length(&stream->unread) > PAUSE_ABOVE || held_bytes > MOST_HELD_BYTES)
         stream_set_paused(stream, true);
@@ -44,6 +64,7 @@ void unread_take(struct stream *stream, size_t length) {
     else if (stream->unread.capacity > PAGE_BYTES) buffer_free(&stream->unread);
     else stream->unread.start = stream->unread.end = 0;
     held_bytes += held_by(stream);
+    note_change(stream);
     unread_want(stream, held_bytes > MOST_HELD_BYTES ? 1 : RESUME_BELOW);
 }
 
@@ -52,6 +73,7 @@ void unread_want(struct stream *stream, size_t length) {
 }
 
 void unread_free(struct stream *stream) {
+    if (stream->has_news_of_unread) UNLINK(with_news, stream, next_with_news);
     held_bytes -= held_by(stream);
     buffer_free(&stream->unread);
 }

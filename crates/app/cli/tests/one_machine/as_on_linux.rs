@@ -65,6 +65,13 @@ pub(crate) fn reset(socket: TcpStream) {
     rustix::net::sockopt::set_socket_linger(socket, Some(Duration::ZERO)).unwrap();
 }
 
+fn recorder(backend: SocketAddr) -> Command {
+    let options = "--listen 127.0.0.1:0 --stdio --out rec --checkpoint-every 1s";
+    let mut command = Command::new(env!("CARGO_BIN_EXE_contrail"));
+    command.args(format!("record guest.elf {options} --connect {backend} --").split(' '));
+    command
+}
+
 fn patient(socket: TcpStream) -> TcpStream {
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket
@@ -84,10 +91,16 @@ impl Program {
     }
 
     fn recorded(&self) -> Service {
+        self.start(recorder)
+    }
+
+    /// The recorder calls the functions of `library`, which is C, in place of its host's.
+    fn recorded_with(&self, library: &str) -> Service {
+        self.folder.write("host.c", library);
+        self.folder.ok("gcc -shared -fPIC host.c -o host.so");
         self.start(|backend| {
-            let options = "--listen 127.0.0.1:0 --stdio --out rec --checkpoint-every 1s";
-            let mut command = Command::new(env!("CARGO_BIN_EXE_contrail"));
-            command.args(format!("record guest.elf {options} --connect {backend} --").split(' '));
+            let mut command = recorder(backend);
+            command.env("LD_PRELOAD", self.folder.path("host.so"));
             command
         })
     }

@@ -5,7 +5,6 @@ use std::{
     net::Shutdown,
 };
 
-use contrail_testkit::open_bug;
 use rustix::process::Signal;
 
 use super::{Program, Service, check, compare, reset};
@@ -237,8 +236,31 @@ fn a_client_whose_later_bytes_are_unread_is_reset_by_a_kill() {
         service.signal(Signal::KILL);
         service.read_to_end(&client);
     };
-    let test = || _ = compare(source, peers, &["1", "connection reset"]);
-    open_bug("E6", "in the recorded build", test);
+    compare(source, peers, &["1", "connection reset"]);
+}
+
+#[test]
+fn a_kill_resets_just_those_peers_whose_bytes_are_unread() {
+    let source = r#"static void run(void) {
+        int peers[] = {next_client(), next_client(), dial_backend(), next_client()};
+        for (int i = 0; i < 4; i++) write(peers[i], "!", 1), await_events(peers[i], POLLIN);
+        usleep(1000);
+        for (int i = 0; i < 4; i++) read(peers[i], block, 1 + i % 2);
+        close(peers[3]);
+        write(peers[0], "!", 1);
+        for (say("busy");;) *(volatile char *)block = 0;
+    }"#;
+    let peers = |service: &mut Service| {
+        let (first, second) = (service.client(b"ab"), service.client(b"ab"));
+        let mut backend = service.dialled();
+        backend.write_all(b"ab").unwrap();
+        let closed = service.client(b"ab");
+        service.hear(1);
+        service.signal(Signal::KILL);
+        [first, second, backend, closed].iter().for_each(|peer| service.read_to_end(peer));
+    };
+    let (reset, clean) = ("connection reset", "1 bytes, and a clean end");
+    compare(source, peers, &["busy", reset, clean, reset, clean]);
 }
 
 #[test]

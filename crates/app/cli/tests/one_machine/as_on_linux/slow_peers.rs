@@ -73,18 +73,60 @@ fn a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill() {
     }
 }
 
+/// Writes to `PEER` until that has stalled, and says how much it has written.
+const WRITES_UNTIL_STALLED: &str = r#"static void run(void) {
+    int peer = PEER;
+    long total = 0, count = 0;
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing}, NULL);
+    ualarm(500000, 500000);
+    while (total < 32 << 20 && (count = write(peer, block, total ? 10000 : 32 << 20)) > 0) total += count;
+    say("%ld bytes, and a clean end", total);
+    for (;;) pause();
+}"#;
+
+fn stop_beside_a_stalled_peer(mut service: Service, peer: TcpStream, signal: Signal) {
+    service.hear(1);
+    service.signal(signal);
+    service.stop();
+    service.read_to_end(&peer);
+    assert_eq!(service.seen[0], service.seen[1]);
+}
+
+#[test]
+fn a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_kill() {
+    let program = Program::build(&WRITES_UNTIL_STALLED.replace("PEER", "next_client()"));
+    for service in [program.native(), program.recorded()] {
+        let client = service.client(b"");
+        stop_beside_a_stalled_peer(service, client, Signal::KILL);
+    }
+}
+
 #[test]
 fn a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_stop() {
-    let source =
-        "static void run(void) { report(write(next_client(), block, 16 << 20)), pause(); }";
-    let program = Program::build(source);
-    let mut service = program.recorded();
-    let client = service.client(b"");
-    service.hear(1);
-    service.stop();
-    service.read_to_end(&client);
-    let test = || assert_eq!(service.seen, ["16777216", "16777216 bytes, and a clean end"]);
-    open_bug("E7", "connection reset", test);
+    let beside_another = "next_client(); await_events(listener, POLLIN)";
+    for (peer, signal) in [("next_client()", Signal::TERM), (beside_another, Signal::KILL)] {
+        let program = Program::build(&WRITES_UNTIL_STALLED.replace("PEER", peer));
+        let service = program.recorded();
+        let client = service.client(b"");
+        let _other = (peer == beside_another).then(|| service.client(b""));
+        open_bug("E7", "connection reset", || stop_beside_a_stalled_peer(service, client, signal));
+    }
+}
+
+#[test]
+fn a_stalled_backend_behind_a_slow_link_gets_all_that_was_written_before_a_kill() {
+    const SMALL_BUFFERS: &str = "#include <sys/socket.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int socket(int family, int type, int protocol) {
+            int made = syscall(SYS_socket, family, type, protocol);
+            setsockopt(made, SOL_SOCKET, SO_SNDBUF, &(int){10000}, sizeof(int));
+            return made;
+        }";
+    let program = Program::build(&WRITES_UNTIL_STALLED.replace("PEER", "dial_backend()"));
+    let service = program.recorded_with(SMALL_BUFFERS);
+    let backend = service.dialled();
+    stop_beside_a_stalled_peer(service, backend, Signal::KILL);
 }
 
 #[test]
@@ -169,12 +211,14 @@ fn a_recorder_saves_and_stops_while_nobody_reads_what_its_guest_prints_for_ever(
 #[test]
 fn a_reply_that_a_killed_recorder_still_held_ends_in_a_reset() {
     let source = r#"static void run(void) {
-        report(write(next_client(), block, 16 << 20));
+        int client = next_client();
+        await_events(listener, POLLIN);
+        report(write(client, block, 16 << 20));
         pause();
     }"#;
     let program = Program::build(source);
     let mut service = program.recorded();
-    let client = service.client(b"");
+    let (client, _other) = (service.client(b""), service.client(b""));
     service.hear(1);
     service.signal(Signal::KILL);
     service.stop();

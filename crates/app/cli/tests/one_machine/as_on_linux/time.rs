@@ -155,3 +155,37 @@ fn connect_obeys_its_timeout_and_without_one_is_restarted() {
     };
     check(source, peers, &["EINPROGRESS", "interrupted", "0"]);
 }
+
+#[test]
+fn a_step_of_the_hosts_clock_does_not_end_the_next_sleep() {
+    /// The wall clock is set as the recorder sends the guest's first bytes.
+    const STEPPING_CLOCK: &str = "#include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        static _Atomic int step;
+        ssize_t send(int socket, const void *bytes, size_t length, int flags) {
+            step = 1;
+            return syscall(SYS_sendto, socket, bytes, length, flags, NULL, 0);
+        }
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec += 3600 * step;
+            return result;
+        }";
+    let program = Program::build(
+        r#"static void run(void) {
+            struct timespec before, after;
+            int backend = dial_backend();
+            time_t wall = time(NULL);
+            write(backend, "!", 1);
+            poll(&(struct pollfd){listener, POLLIN}, 1, 0);
+            clock_gettime(CLOCK_MONOTONIC, &before);
+            sleep(2);
+            clock_gettime(CLOCK_MONOTONIC, &after);
+            say("%d %d", time(NULL) - wall >= 3600, after.tv_sec - before.tv_sec >= 2);
+        }"#,
+    );
+    let mut service = program.recorded_with(STEPPING_CLOCK);
+    service.hear(1);
+    assert_eq!(service.seen, ["1 1"]);
+}
