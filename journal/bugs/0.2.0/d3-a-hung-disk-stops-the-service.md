@@ -10,6 +10,6 @@
 
 **Cost.** A piped run no longer waits out such a hang.
 
-**Not mended.** The start. A limit there would leave a service unrecorded for good after one slow sync. The right mend runs the guest first and makes the folder behind it. That has not been tried.
+**The start.** A limit there would leave a service unrecorded for good after one slow sync. So the folder is made on another thread. After 10 s the guest starts without it, and its run waits in memory, as for any hung disk. The wait is there so that a wrongly chosen folder is still refused before anybody is served.
 
-**Test.** `a_signal_closes_the_service_though_the_disk_hangs`, `a_hung_disk_does_not_hold_up_a_pipes_writer`. `a_service_starts_though_the_disk_hangs` is expected to fail.
+**Test.** `a_signal_closes_the_service_though_the_disk_hangs`, `a_hung_disk_does_not_hold_up_a_pipes_writer`, `a_service_starts_though_the_disk_hangs`.

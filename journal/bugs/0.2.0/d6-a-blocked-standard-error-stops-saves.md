@@ -10,6 +10,4 @@
 
 **Cost.** Beyond 65,536 waiting lines, further ones are dropped.
 
-**Not mended.** The warnings about single connections are still written by the guest's thread.
-
-**Test.** `a_standard_error_that_nobody_reads_stops_no_save`.
+**Test.** `a_standard_error_that_nobody_reads_stops_no_save`. The first fix had missed the warnings about single connections: `a_warning_about_a_client_does_not_wait_for_standard_error`.

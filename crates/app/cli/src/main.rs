@@ -28,6 +28,7 @@ mod local;
 mod many;
 mod output;
 mod pair_file;
+mod preparation;
 mod printer;
 mod progress;
 mod pulse;

@@ -1,6 +1,13 @@
 //! The signals that end a run which cannot be recorded again. None of them kills its recorder.
 
-use std::{fs, io};
+use std::{
+    fs,
+    io::{self, Read},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use rustix::process::Signal;
 use tokio::{
@@ -30,6 +37,15 @@ pub(crate) struct Signals {
     pub(crate) exit_soon: CancellationToken,
     /// Changes at each Ctrl-C.
     interrupts: watch::Sender<()>,
+    /// Set by the handler itself. The tokens are cancelled by tasks, which may run much later.
+    has_arrived: Arc<AtomicBool>,
+}
+
+/// Ctrl-C also ends a pipe's writer. So the end of this pipe is read only once any signal has been heeded.
+pub(crate) struct WatchedPipe<R> {
+    pipe: R,
+    end_run: CancellationToken,
+    has_arrived: Arc<AtomicBool>,
 }
 
 impl Signals {
@@ -41,11 +57,13 @@ impl Signals {
             end_run: CancellationToken::new(),
             exit_soon: CancellationToken::new(),
             interrupts: watch::Sender::new(()),
+            has_arrived: Arc::default(),
         };
         for ending in ENDING_SIGNALS {
             if ending == Signal::HUP && is_under_nohup() {
                 continue;
             }
+            signal_hook::flag::register(ending.as_raw(), signals.has_arrived.clone())?;
             let (mut arrivals, interrupts) = (listen(ending)?, signals.interrupts.clone());
             let (end_run, exit_soon) = (signals.end_run.clone(), signals.exit_soon.clone());
             tokio::spawn(async move {
@@ -61,15 +79,53 @@ impl Signals {
         Ok(signals)
     }
 
+    pub(crate) fn watch_pipe<R>(&self, pipe: R) -> WatchedPipe<R> {
+        WatchedPipe { pipe, end_run: self.end_run.clone(), has_arrived: self.has_arrived.clone() }
+    }
+
     /// Waits for a Ctrl-C that has not been pressed yet.
     pub(crate) async fn next_interrupt(&self) {
         self.interrupts.subscribe().changed().await.expect("this has the sender");
     }
 }
 
+impl<R: Read> Read for WatchedPipe<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.pipe.read(buffer)?;
+        // In this order, since a signal is pending until a thread takes it to the handler.
+        let was_sent =
+            || status_lists("ShdPnd:", &ENDING_SIGNALS) || self.has_arrived.load(Ordering::SeqCst);
+        if count == 0 && was_sent() {
+            self.end_run.cancel();
+        }
+        Ok(count)
+    }
+}
+
 fn is_under_nohup() -> bool {
+    status_lists("SigIgn:", &[Signal::HUP])
+}
+
+/// Whether a `field` of this process's status has any of `signals`.
+fn status_lists(field: &str, signals: &[Signal]) -> bool {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
-    let mask = ignored.and_then(|digits| u64::from_str_radix(digits.trim(), 16).ok());
-    mask.is_some_and(|mask| mask >> (Signal::HUP.as_raw() - 1) & 1 == 1)
+    let digits = status.lines().find_map(|line| line.strip_prefix(field));
+    let mask = digits.and_then(|digits| u64::from_str_radix(digits.trim(), 16).ok()).unwrap_or(0);
+    signals.iter().any(|signal| mask >> (signal.as_raw() - 1) & 1 == 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The runtime has only this thread, so none of its tasks runs meanwhile.
+    #[tokio::test]
+    async fn the_end_of_a_pipe_follows_a_signal_that_no_task_has_noticed() {
+        let signals = Signals::watch().unwrap();
+        for is_signalled in [false, true] {
+            assert_eq!(signals.watch_pipe(io::empty()).read(&mut [0]).unwrap(), 0);
+            assert_eq!(signals.end_run.is_cancelled(), is_signalled);
+            signal_hook::low_level::raise(Signal::INT.as_raw()).unwrap();
+        }
+    }
 }

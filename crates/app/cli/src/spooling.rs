@@ -82,8 +82,7 @@ impl SpoolRoot {
 
 impl Spooling {
     /// Does not wait for the cluster.
-    pub(crate) fn start(root: &Path, address: Address, login: Login) -> Result<Spooling, Error> {
-        let spool = Spool::create(root, &address)?;
+    pub(crate) fn start(spool: Arc<Spool>, address: Address, login: Login) -> Spooling {
         let mut announcer = Announcer {
             spool: spool.path().into(),
             wanted_name: Some(address.name.clone()),
@@ -93,7 +92,7 @@ impl Spooling {
         let is_in_outage = announcer.is_in_outage.subscribe();
         let sender = Sender::new(spool.clone(), address, login);
         let sender = on_own_thread(sender.follow(move |report| announcer.announce(report)));
-        Ok(Spooling { spool, sender, is_in_outage })
+        Spooling { spool, sender, is_in_outage }
     }
 
     /// Waits until the cluster has all of the run, refuses it for good, or the recorder is told to exit.

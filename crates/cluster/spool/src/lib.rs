@@ -6,6 +6,7 @@
 
 mod address;
 mod address_file;
+mod awaited_store;
 mod backlog;
 mod ledger;
 mod leftovers;
@@ -24,6 +25,7 @@ use contrail_machine::InstructionCount;
 use contrail_recording::ChunkHash;
 
 pub use address::{Address, Login};
+pub use awaited_store::AwaitedStore;
 pub use leftovers::{foreign_spools, keep_sending_leftovers, leftovers, send_leftover};
 pub use mending::restore_checkpoints;
 pub use saves::recording_store;

@@ -43,6 +43,16 @@ pub struct Spool {
 impl Spool {
     /// Makes a folder under `root` that only this user can enter. Names sort by the time of creation.
     pub fn create(root: &Path, address: &Address) -> Result<Arc<Spool>, Error> {
+        Spool::create_for(root, address, Retention::default(), LatestEvent::default())
+    }
+
+    /// The same for a recorder that may have begun already.
+    pub fn create_for(
+        root: &Path,
+        address: &Address,
+        retention: Retention,
+        latest_event: LatestEvent,
+    ) -> Result<Arc<Spool>, Error> {
         let time = jiff::Timestamp::now().strftime("%Y%m%dT%H%M%SZ");
         let path = path::absolute(root)?.join(format!("{time}-{:08x}", rand::random::<u32>()));
         let new_folders = path.ancestors().take_while(|folder| !folder.exists()).count();
@@ -51,7 +61,7 @@ impl Spool {
             // Until it has an address, nobody takes the folder for a leftover.
             fs::write(path.join(LOCK_NAME), vec![0; SPARE_BYTES])?;
             File::create(path.join(EMPTY_NAME))?;
-            let spool = Spool::lock(&path)?;
+            let spool = Spool { retention, latest_event, ..Spool::lock(&path)? };
             spool.write_address(address)?;
             for parent in path.ancestors().skip(1).take(new_folders) {
                 File::open(parent)?.sync_all()?;

@@ -4,7 +4,7 @@ use std::{
     io::ErrorKind,
     ops::ControlFlow,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -12,10 +12,10 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use contrail_api::NewUpload;
 use contrail_recording::{
-    Ending, Error, Notice, Options, Progress, Recording, RecordingId, Reserve, Retention, Saving,
-    Traffic, record_and_save, serve_unrecorded,
+    Ending, Error, LatestEvent, Notice, Options, Progress, Recording, RecordingId, Reserve,
+    Retention, Saving, Traffic, record_and_save, serve_unrecorded,
 };
-use contrail_spool::{Address, recording_store};
+use contrail_spool::{Address, Spool, recording_store};
 use indicatif::{HumanCount, ProgressBar};
 use object_store::ObjectStore;
 
@@ -24,6 +24,7 @@ use crate::{
     cluster::{self, Cluster},
     exit::bad_input,
     output,
+    preparation::Preparation,
     progress::{self, say_later},
     pulse::Pulse,
     recording_folder::RecordingFolder,
@@ -109,7 +110,7 @@ impl Destination {
                 false => output::line(id?),
             };
         };
-        let recording = run.record_into_folder(path, traffic);
+        let recording = run.record_into_folder(path, traffic).await;
         finish_saying(signals).await;
         self.describe(&recording?).await
     }
@@ -123,24 +124,32 @@ impl Destination {
     ) -> anyhow::Result<RecordingId> {
         let login = self.cluster.login()?;
         let address = Address::new(&login, self.name(), self.labels.iter().cloned().collect());
-        let no_spool = || format!("cannot make a spool in {} (--spool moves it)", root.display());
+        let no_spool = format!("cannot make a spool in {} (--spool moves it)", root.display());
         // Leftovers may be what has filled the disk, so they are sent even if no spool can be made.
         let leftovers = Leftovers::start(root, login.clone());
-        let spooling = Spooling::start(root, address, login).with_context(no_spool);
-        let spooling = spooling.map_err(|error| run.cannot_begin(&mut *traffic, error))?;
-
-        let (spool, path) = (spooling.spool.clone(), spooling.spool.path().to_owned());
-        let is_service = is_live(&mut *traffic);
-        let store = if is_service { spool.store() } else { spool.paced_store() };
-        let (retention, latest_event) = (spool.retention.clone(), spool.latest_event.clone());
+        let made = Arc::<OnceLock<Arc<Spool>>>::default();
+        let to_flush = made.clone();
         // Only the cluster's acknowledgement makes a length saved, so the spool's is not announced.
-        let saving = run.saving_to_disk(&path, move |notice| match notice {
+        let saving = run.saving_to_disk(move |notice| match notice {
             Notice::Saved(_) => {}
             Notice::NotSaved(_) => announce(notice),
-            Notice::EndedEarly(_) => spool.flush(),
+            Notice::EndedEarly(_) => to_flush.get().into_iter().for_each(|spool| spool.flush()),
         });
-        let outcome =
-            run.record(store, &mut *traffic, Some(Saving { retention, latest_event, ..saving }));
+        let (retention, latest_event) = (saving.retention.clone(), saving.latest_event.clone());
+        let (root, reserve) = (root.to_owned(), saving.reserve.clone().unwrap_or_default());
+        let is_service = is_live(&mut *traffic);
+        let preparation = Preparation::start(move || {
+            let spool =
+                Spool::create_for(&root, &address, retention, latest_event).context(no_spool)?;
+            reserve.fill(spool.path());
+            _ = made.set(spool.clone());
+            let store = if is_service { spool.store() } else { spool.paced_store() };
+            Ok((Spooling::start(spool, address, login), store))
+        });
+        let preparation =
+            preparation.await.map_err(|error| run.cannot_begin(&mut *traffic, error))?;
+
+        let outcome = run.record(preparation.store(), &mut *traffic, Some(saving));
         // The service's next process needs the port, and the upload may take hours yet.
         drop(traffic);
         if is_service && outcome.as_ref().is_ok_and(|run| run.facts().end == Ending::Fault) {
@@ -148,6 +157,8 @@ impl Destination {
             signals.exit_soon.cancel();
         }
         let id = outcome.map(|recording| recording.id());
+        let spooling = preparation.finish().await?;
+        let path = spooling.spool.path().to_owned();
         let sent = spooling.finish(signals).await;
         if sent.is_ok() {
             leftovers.finish(signals).await?;
@@ -172,16 +183,25 @@ impl Destination {
 }
 
 impl Run<'_> {
-    fn record_into_folder(
+    async fn record_into_folder(
         &self,
         path: &Path,
         mut traffic: Box<dyn Traffic>,
     ) -> anyhow::Result<Recording> {
-        let mut folder = claim(path).map_err(|error| self.cannot_begin(&mut *traffic, error))?;
-        let saving = self.saving_to_disk(path, announce);
-        let mut pulse = Pulse::start(path, saving.latest_event.clone());
-        let outcome =
-            recording_store(path).and_then(|store| self.record(store, &mut *traffic, Some(saving)));
+        let saving = self.saving_to_disk(announce);
+        let (own_path, latest_event) = (path.to_owned(), saving.latest_event.clone());
+        let reserve = saving.reserve.clone().unwrap_or_default();
+        let preparation = Preparation::start(move || {
+            let folder = claim(&own_path)?;
+            reserve.fill(&own_path);
+            let store = recording_store(&own_path).map_err(|it| failure(it, own_path.display()))?;
+            Ok(((folder, Pulse::start(&own_path, latest_event)), store))
+        });
+        let preparation =
+            preparation.await.map_err(|error| self.cannot_begin(&mut *traffic, error))?;
+        let outcome = self.record(preparation.store(), &mut *traffic, Some(saving));
+        drop(traffic);
+        let (mut folder, mut pulse) = preparation.finish().await?;
         let outcome = outcome.inspect(|recording| pulse.end_with(recording));
         if !outcome.as_ref().is_err_and(Error::is_bad_input) {
             folder.keep_chunks();
@@ -216,11 +236,7 @@ impl Run<'_> {
         outcome
     }
 
-    fn saving_to_disk(
-        &self,
-        folder: &Path,
-        on_notice: impl Fn(Notice<'_>) + Send + Sync + 'static,
-    ) -> Saving {
+    fn saving_to_disk(&self, on_notice: impl Fn(Notice<'_>) + Send + Sync + 'static) -> Saving {
         let listener = move |notice: Notice<'_>| {
             on_notice(notice);
             let Notice::EndedEarly(reason) = notice else { return };
@@ -233,9 +249,9 @@ impl Run<'_> {
             listener: Box::new(listener),
             is_continuous: self.is_continuous,
             has_interim_saves: true,
-            reserve: Some(Reserve::in_folder(folder)),
+            reserve: Some(Reserve::default()),
             retention: Retention::default(),
-            latest_event: Default::default(),
+            latest_event: LatestEvent::default(),
         }
     }
 

@@ -84,7 +84,8 @@ async fn record(arguments: &Arguments, path: &Path) -> anyhow::Result<()> {
         return destination.record(&run(bar), &mut traffic).await;
     }
     let signals = watch_signals()?;
-    let pipe = PipedTraffic::new(file, signals.end_run.clone()).map_err(Error::from)?;
+    let pipe = PipedTraffic::new(signals.watch_pipe(file), signals.end_run.clone())
+        .map_err(Error::from)?;
     destination.record_unrepeatable(&run(bar), Box::new(pipe), spools, &signals).await
 }
 

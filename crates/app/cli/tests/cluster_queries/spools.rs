@@ -203,8 +203,7 @@ async fn a_recorder_with_no_room_for_a_spool_sends_those_that_fill_the_disk() {
     let mut first = Recorder::start_as(Command::new(PROGRAM), &site, folder, options).await;
     first.talk(3).await;
     kill_once_spooled(first, folder).await;
-    // Only the main thread makes a spool.
-    let program = on_disk_that_is_full_if("gettid() == getpid()", folder).await;
+    let program = on_disk_that_is_full_if("1", folder).await;
     let mut second = Recorder::start_as(program, &site, folder, options).await;
     second.says("NOT RECORDED").await;
     eventually("the leftover is sent", async || spools(folder).is_empty()).await;

@@ -332,12 +332,16 @@ fn a_disk_that_hangs_for_a_while_is_reported_and_stalls_no_client_and_loses_noth
     assert_eq!((recorder.status(), replies(&folder, "here/*")), (Some(LEFT_IN_SPOOL), 1002));
 }
 
+fn block_standard_error(folder: &Folder, recorder: &Recorder) {
+    let pipe = format!("/proc/{}/fd/2", recorder.process.id());
+    folder.ok(&format!("! dd if=/dev/zero of={pipe} bs=1 oflag=nonblock"));
+}
+
 #[test]
 fn a_standard_error_that_nobody_reads_stops_no_save() {
     let folder = Folder::new();
     let mut recorder = Recorder::serve(&folder, "exec", "--out rec --checkpoint-every 14");
-    let pipe = format!("/proc/{}/fd/2", recorder.process.id());
-    folder.ok(&format!("! dd if=/dev/zero of={pipe} bs=1 oflag=nonblock"));
+    block_standard_error(&folder, &recorder);
     for served in 1..=3 {
         recorder.talk(1);
         await_replies(&folder, "rec", served);
@@ -398,14 +402,44 @@ fn a_signal_closes_the_service_though_the_disk_hangs() {
 
 #[test]
 fn a_service_starts_though_the_disk_hangs() {
-    const SYMPTOM: &str = "the guest never runs";
-    contrail_testkit::open_bug("D3", SYMPTOM, || {
+    for (options, place) in [(UPLOAD, "state/contrail/spool/*"), ("--out rec", "rec")] {
         let folder = Folder::new();
         let _node = silent_cluster(&folder);
         folder.write("hang", "");
-        let mut recorder = serve_from_a_disk_that_can_hang(&folder, UPLOAD);
-        let client = recorder.client.as_mut().unwrap();
-        client.set_read_timeout(Some(Duration::from_secs(25))).unwrap();
-        client.write_all(b"x").and_then(|()| client.read_exact(&mut [0])).expect(SYMPTOM);
-    });
+        let mut recorder = serve_from_a_disk_that_can_hang(&folder, options);
+        recorder.talk(2);
+        recorder.says("has not answered");
+        folder.ok("rm hang");
+        await_replies(&folder, place, 2);
+    }
+}
+
+#[test]
+fn a_warning_about_a_client_does_not_wait_for_standard_error() {
+    let folder = Folder::new();
+    let mut recorder = Recorder::serve(&folder, "exec", "--out rec");
+    block_standard_error(&folder, &recorder);
+    let address = recorder.client.as_ref().unwrap().peer_addr().unwrap();
+    let mut deaf = TcpStream::connect(address).unwrap();
+    while deaf.write_all(&[0; 1 << 16]).is_ok() {}
+    recorder.talk(1);
+}
+
+#[test]
+fn a_service_is_recorded_again_once_its_disk_has_room() {
+    const SYMPTOM: &str = "its later replies are in no recording";
+    let folder = Folder::new();
+    let mut recorder =
+        Recorder::serve(&folder, "ulimit -Sf 2; exec", "--out rec --checkpoint-every 14");
+    recorder.talk(50);
+    recorder.says("RECORDING STOPPED");
+    recorder.talk(1);
+    folder.ok(&format!("prlimit --pid {} --fsize=unlimited", recorder.process.id()));
+    let client = recorder.client.as_mut().unwrap();
+    client.write_all(b"once more").and_then(|()| client.read_exact(&mut [0; 9])).unwrap();
+    recorder.signal(Signal::TERM);
+    recorder.status();
+    let found = folder.run("contrail events rec --outputs --contains 'once more'").stdout;
+    let is_found = String::from_utf8_lossy(&found).contains("once more");
+    contrail_testkit::open_bug("K4", SYMPTOM, || assert!(is_found, "{SYMPTOM}"));
 }
