@@ -22,7 +22,6 @@ use serde_json::json;
 use super::map::{Map, Tree};
 use super::pools::BOOKKEEPING_POOLS;
 use super::searches::Inquiry;
-use super::stopped_store::Found;
 use super::unfound::{Object, Version};
 use super::{Session, history};
 
@@ -72,21 +71,7 @@ fn is_stuck(inquiry: &Inquiry) -> bool {
 }
 
 fn disks_prove_cut(inquiry: &Inquiry) -> bool {
-    let loses_nothing = |need| {
-        let mut newest = (Version::default(), true);
-        for id in inquiry.present() {
-            match inquiry.found_on(id, need) {
-                Some(Found::Nothing) => {}
-                Some(Found::Earlier(it)) => {
-                    newest = newest.max((it, inquiry.sources.is_counted(id)))
-                }
-                Some(Found::Overlooked | Found::Wanted) | None => return false,
-            }
-        }
-        let (_, is_counted) = newest;
-        is_counted
-    };
-    is_stuck(inquiry) && inquiry.hopes().is_empty() && inquiry.unfound.needs().all(loses_nothing)
+    is_stuck(inquiry) && inquiry.hopes().is_empty() && inquiry.passed_over().is_empty()
 }
 
 fn words_prove_cut(inquiry: &Inquiry) -> bool {

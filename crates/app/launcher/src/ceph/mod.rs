@@ -112,8 +112,12 @@ impl Setup {
         }
         options.extend(config.cluster.ceph.iter().map(|(name, value)| (&name[..], value.clone())));
         let options = options.iter().map(|(name, value)| format!("{name} = \"{value}\"\n"));
-        let text =
+        let mut text =
             format!("[global]\n{}\n{}", include_str!("ceph.conf"), String::from_iter(options));
+        let (grace, seconds) = referee::USUAL_GRACE;
+        if !config.cluster.ceph.contains_key(grace) {
+            text += &format!("[mon]\n{grace} = {seconds}\n");
+        }
 
         let identity = &config.identity;
         let keys = [

@@ -2,7 +2,9 @@
 //!
 //! It [sidelines](super::sidelines) one that is far slower than its peers. And when two are lost,
 //! it has their objects copied elsewhere at once: some groups then have too few daemons to serve.
-//! While most hosts are slow, it gives silent daemons longer: marking one down would only add work.
+//!
+//! A silent daemon may only be starved, and then marking it down adds work. A starved supervisor could
+//! not say so in time. So the monitors are patient, unless the other daemons have just been seen to be quick.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -13,13 +15,14 @@ use anyhow::{Result, ensure};
 use contrail_failover::pace::{SLOW_MIN, allowance};
 use contrail_settings::COPIES_MIN;
 use rand::seq::IteratorRandom;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::gates::{self, CLOSED, holds_up_any};
 use super::map::{Map, Rule, StorageDaemon};
 use super::pace::time_probes;
 use super::sidelines::{self, Commits, SIDELINED, STUCK_AFTER, Sidelining};
 use super::turns::Turns;
+use super::view::Probes;
 use super::{ADMINISTRATOR, Session, Setup, announcements, cuts, groups, pause};
 use crate::cluster_file::COPIES_KEPT;
 use crate::supervisor::write_note;
@@ -38,7 +41,12 @@ const PEER_PROBE_LIMIT: Duration = Duration::from_secs(1);
 /// In seconds. A daemon that was wrongly marked down has announced itself by then.
 const URGENCY: Options = &[("mon_osd_down_out_interval", "2")];
 /// In seconds. A daemon that is truly frozen must still be passed over before a node's request gives up.
-const PATIENCE: Options = &[("osd_heartbeat_grace", "10"), ("mon_osd_report_timeout", "30")];
+pub(super) const USUAL_GRACE: (&str, &str) = (GRACE, "10");
+const GRACE: &str = "osd_heartbeat_grace";
+/// In seconds, as after which the daemons report a silent peer.
+const HASTE: Options = &[(GRACE, "2")];
+/// In seconds, for a daemon's word to the monitors while most hosts are slow.
+const PATIENCE: Options = &[("mon_osd_report_timeout", "30")];
 
 type Options = &'static [(&'static str, &'static str)];
 
@@ -61,6 +69,7 @@ struct Referee {
     /// Ceph's own timer still does the marking, so `noout` holds, and a daemon that returns is in again.
     urgency: Override,
     patience: Override,
+    haste: Override,
 }
 
 /// The comparisons of one daemon that has complained.
@@ -93,13 +102,14 @@ pub(super) fn begin(setup: &Setup) -> Result<Sender<()>> {
         followed_at: Instant::now(),
         urgency: Override { options: URGENCY, is_on: false },
         patience: Override { options: PATIENCE, is_on: false },
+        haste: Override { options: HASTE, is_on: false },
     };
     let (running, ended) = mpsc::channel();
     std::thread::spawn(move || {
         let mut session = None;
         while ended.recv_timeout(referee.pause()) == Err(RecvTimeoutError::Timeout) {
             // If the monitors are away, or the daemon is needed, it is tried again.
-            session = referee.step(session).inspect_err(|_| referee.trials.clear()).ok().flatten();
+            session = referee.step(session).inspect_err(|_| referee.blame_nobody()).ok().flatten();
         }
     });
     Ok(running)
@@ -114,11 +124,17 @@ impl Referee {
         }
     }
 
+    fn blame_nobody(&mut self) {
+        self.trials.clear();
+        // If this fails, the next step does it.
+        let _ = self.haste.switch(&self.setup, false);
+    }
+
     /// Returns the session for the next step.
     fn step(&mut self, session: Option<Session>) -> Result<Option<Session>> {
         let leads = self.setup.ask_daemon("mon_status")?["state"] == "leader";
         if !leads {
-            self.trials.clear();
+            self.blame_nobody();
             self.urgency.switch(&self.setup, false)?;
             if self.followed_at.elapsed() < FOLLOWING_PERIOD {
                 return Ok(session);
@@ -134,6 +150,10 @@ impl Referee {
         if !leads {
             return Ok(Some(session));
         }
+        let silent = reported_as_silent(&self.setup.ask_daemon("ops")?);
+        let is_to_blame =
+            !are_all_slow && !silent.is_empty() && are_most_quick(&session, &(&up - &silent));
+        self.haste.switch(&self.setup, is_to_blame)?;
         // Ceph marks them out one by one, and the last must not be left to the usual timer.
         let tolerated = if self.urgency.is_on { 0 } else { COPIES_KEPT - COPIES_MIN };
         self.urgency.switch(&self.setup, are_more_lost(&session, &map, tolerated)?)?;
@@ -229,7 +249,35 @@ fn are_more_lost(session: &Session, map: &Map, tolerated: usize) -> Result<bool>
         announced.get(&daemon.id) != Some(&announcements::Standing::Waiting)
     };
     Ok(down.iter().filter(is_lost).count() > tolerated
-        && !pause::has_begun(map, &Rule::read_all(session)?))
+        && !pause::has_begun(map, &Rule::read_all(session)?)
+        // Some groups would go on by the word of one daemon.
+        && Probes::take(session)?.are_all_sound())
+}
+
+/// The leading monitor keeps each report among its `requests` until it acts on it.
+fn reported_as_silent(requests: &Value) -> BTreeSet<i32> {
+    let target = |request: &Value| {
+        let report = request["description"].as_str()?.strip_prefix("osd_failure(failed")?;
+        report.split_once(" osd.")?.1.split(' ').next()?.parse().ok()
+    };
+    requests["ops"].as_array().into_iter().flatten().filter_map(target).collect()
+}
+
+fn are_most_quick(session: &Session, daemons: &BTreeSet<i32>) -> bool {
+    let some = daemons.iter().copied().choose_multiple(&mut rand::rng(), PEERS);
+    usual_if_quick(&read_peers(session, &some)).is_some()
+}
+
+fn read_peers(session: &Session, peers: &[i32]) -> BTreeMap<i32, Reading> {
+    let probe = |&id: &i32| (id, read(session, id, SLOW_MIN, PEER_PROBE_LIMIT));
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(peers.iter().map(|id| scope.spawn(|| probe(id))));
+        threads.into_iter().map(|it| it.join().expect("probing does not panic")).collect()
+    })
+}
+
+fn usual_if_quick(peers: &BTreeMap<i32, Reading>) -> Option<Duration> {
+    median(peers.values().map(|peer| peer.time)).filter(|&it| it <= SLOW_MIN)
 }
 
 impl Trial {
@@ -238,13 +286,8 @@ impl Trial {
         if self.peers.is_empty() || !self.peers.iter().all(|peer| sound.contains(peer)) {
             self.peers = sound.iter().copied().choose_multiple(&mut rand::rng(), PEERS);
         }
-        let probe = |&id: &i32| (id, read(session, id, SLOW_MIN, PEER_PROBE_LIMIT));
-        let peers: BTreeMap<i32, Reading> = std::thread::scope(|scope| {
-            let threads = Vec::from_iter(self.peers.iter().map(|id| scope.spawn(|| probe(id))));
-            threads.into_iter().map(|it| it.join().expect("probing does not panic")).collect()
-        });
-        let Some(usual) = median(peers.values().map(|peer| peer.time)).filter(|&it| it <= SLOW_MIN)
-        else {
+        let peers = read_peers(session, &self.peers);
+        let Some(usual) = usual_if_quick(&peers) else {
             self.slow_answers = 0;
             return false;
         };

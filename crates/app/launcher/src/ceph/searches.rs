@@ -99,11 +99,18 @@ pub(super) fn forget_all(session: &Session) -> Result<()> {
     Ok(())
 }
 
-/// Succeeds if no running daemon's disk holds an unfound object of the group.
+/// Succeeds if no running daemon's disk holds more of the group's unfound objects than a revert would keep.
 pub(super) fn check_fruitless(session: &Session, group: &str) -> Result<()> {
     let inquiry = Inquiry::open(session, &Map::read(session)?, group)?;
-    let hopes = inquiry.hopes();
-    ensure!(hopes.is_empty(), describe_hopes(&Tree::read(session)?, &hopes));
+    let (tree, hopes) = (Tree::read(session)?, inquiry.hopes());
+    ensure!(hopes.is_empty(), describe_hopes(&tree, &hopes));
+    let passed_over = inquiry.passed_over();
+    ensure!(
+        passed_over.is_empty(),
+        "the disks of {} have later versions than those to which Ceph would go back. If such a host does \
+         not serve the group, mark others out until it does",
+        tree.hosts_of(passed_over).join(", ")
+    );
     Ok(())
 }
 
@@ -140,7 +147,7 @@ impl Inquiry {
     }
 
     /// `None` until that disk has been searched.
-    pub(super) fn found_on(&self, daemon: i32, need: Version) -> Option<Found> {
+    fn found_on(&self, daemon: i32, need: Version) -> Option<Found> {
         let finding = self.findings.get(&daemon).filter(|it| it.occasion >= self.occasion())?;
         finding.objects.get(&need).copied()
     }
@@ -162,6 +169,24 @@ impl Inquiry {
             .into_iter()
             .filter(|&id| self.unfound.needs().any(|it| may_have(id, it)));
         hopes.chain(self.claimants()).collect()
+    }
+
+    /// The running daemons that may have a later version of an object than the one to which Ceph would revert.
+    pub(super) fn passed_over(&self) -> BTreeSet<i32> {
+        let (present, mut passed_over) = (self.present(), BTreeSet::new());
+        for need in self.unfound.needs() {
+            let earlier = |&id: &i32| match self.found_on(id, need) {
+                Some(Found::Earlier(version)) => Some(version),
+                _ => None,
+            };
+            let kept =
+                present.iter().filter(|&&id| self.sources.is_counted(id)).filter_map(earlier).max();
+            let has_more = |id: &&i32| {
+                earlier(id) > kept || self.found_on(**id, need) == Some(Found::Overlooked)
+            };
+            passed_over.extend(present.iter().filter(has_more));
+        }
+        passed_over
     }
 
     pub(super) fn present(&self) -> BTreeSet<i32> {

@@ -66,6 +66,10 @@ impl Probes {
         }
         Ok(Probes(faults))
     }
+
+    pub(super) fn are_all_sound(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 impl View {

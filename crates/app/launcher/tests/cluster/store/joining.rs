@@ -38,7 +38,7 @@ fn command_of(pid: u32) -> Command {
     command
 }
 
-fn socket_of(pid: u32) -> String {
+pub(super) fn socket_of(pid: u32) -> String {
     format!("/proc/{pid}/cwd/daemon.socket")
 }
 
@@ -47,7 +47,7 @@ pub(super) fn tell(pid: u32, request: &Value) -> std::io::Result<String> {
     tell_at(&socket_of(pid), request)
 }
 
-fn tell_at(socket: &str, request: &Value) -> std::io::Result<String> {
+pub(super) fn tell_at(socket: &str, request: &Value) -> std::io::Result<String> {
     let mut socket = UnixStream::connect(socket)?;
     socket.write_all(format!("{request}\0").as_bytes())?;
     let mut length = [0; 4];
@@ -367,6 +367,25 @@ fn nor_is_it_a_witness_before_a_supervisor_has_looked() {
         });
         assert!(store.says("storage-0", WAITING_FOR_WITNESSES), "the store went on");
     });
+}
+
+/// Ceph would otherwise copy from it after two seconds, and the supervisors' next look is five away.
+#[test]
+fn the_loss_of_two_hosts_is_not_hurried_beside_a_daemon_with_an_old_memory() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.write(0..OBJECTS);
+    store.have_copies_confirmed();
+    store.ceph("osd set", "key=noout");
+    store.ceph("osd set", "key=noup");
+    store.claim_the_turn();
+    store.make_forget_its_writes("storage-0");
+    store.kill(&DISKS[1..3]);
+    for _ in 0..10 {
+        store.claim_the_turn();
+        std::thread::sleep(Duration::from_millis(500));
+        assert!((0..3).all(|index| !store.monitor_has(index, "mon_osd_down_out_interval", "2")));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::joining::tell;
+use super::joining::{socket_of, tell, tell_at};
 use super::{DISKS, OBJECTS, Store};
 use crate::eventually;
 
@@ -14,6 +14,12 @@ const STALL: Duration = Duration::from_secs(4);
 const PAUSE_BETWEEN_WRITES: Duration = Duration::from_millis(100);
 
 impl Store {
+    pub(super) fn monitor_has(&self, index: usize, option: &str, value: &str) -> bool {
+        let question = json!({ "prefix": "config get", "var": option });
+        let answer = tell(self.await_pid(&format!("monitor-{index}")), &question);
+        answer.is_ok_and(|answer| answer.contains(&format!("\"{value}\"")))
+    }
+
     /// Stalls each group in turn, and meanwhile adds to the `written` objects. Returns their new number.
     fn write_through_stalls(&self, groups: &[&[&str]], mut written: u64) -> u64 {
         std::thread::scope(|scope| {
@@ -74,10 +80,9 @@ fn one_of_the_last_three_storage_daemons_is_not_marked_down_for_a_stall() {
 #[test]
 fn a_silent_storage_daemon_gets_longer_while_all_hosts_are_slow() {
     let store = Store::start();
-    let question = json!({ "prefix": "config get", "var": "osd_heartbeat_grace" });
     let is_patient = |index| {
-        let grace = tell(store.await_pid(&format!("monitor-{index}")), &question);
-        grace.is_ok_and(|grace| grace.contains("\"10\""))
+        store.monitor_has(index, "osd_heartbeat_grace", "10")
+            && store.monitor_has(index, "mon_osd_report_timeout", "30")
     };
     eventually("a longer grace", || {
         // Each time, since a supervisor may withdraw its own.
@@ -86,6 +91,28 @@ fn a_silent_storage_daemon_gets_longer_while_all_hosts_are_slow() {
         }
         (0..3).all(is_patient).then_some(()).ok_or(())
     });
+}
+
+/// Hiding the monitors' sockets stands in for supervisors that are too starved to act.
+#[test]
+fn a_silent_storage_daemon_gets_longer_before_any_supervisor_has_noticed_the_starvation() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.ceph("osd set", "key=nodown");
+    store.await_count("up", 5);
+    let sockets = (0..3).map(|index| socket_of(store.await_pid(&format!("monitor-{index}"))));
+    for socket in sockets {
+        let hidden = format!("{socket}.hidden");
+        std::fs::rename(socket, &hidden).unwrap();
+        tell_at(&hidden, &json!({ "prefix": "config unset", "var": "osd_heartbeat_grace" }))
+            .unwrap();
+    }
+    let hasty_verdicts = || store.logs_of_monitors().matches(">= grace 2.").count();
+    let (before, id) = (hasty_verdicts(), store.id_of(DISKS[0]));
+    store.ceph("osd unset", "key=nodown");
+    store.cluster.pause(DISKS[0]).unwrap();
+    eventually("a verdict", || (store.map()["osds"][id]["up"] == 0).then_some(()).ok_or(()));
+    assert_eq!(hasty_verdicts(), before);
 }
 
 #[test]
