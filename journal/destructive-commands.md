@@ -38,5 +38,5 @@ So we listed every step that reverts, purges, deletes or overwrites. The rule: i
 | `accept-loss` for members, or for storage hosts that are waited for | It covers only those missing now. Members need a majority. | `only_an_operator_gives_up_a_member`, `an_operator_can_give_up_a_storage_host_that_the_others_wait_for` |
 | `accept-loss`, sending `osd force-create-pg` (`losses.rs`) | No daemon has known the group for 15 s, and no host is merely away. If it held the bucket's own records, the monitors have a copy. | `an_operator_can_give_up_the_groups_that_only_destroyed_disks_held` |
 | `accept-loss`, sending `rados import`, and a tag to every object (`bucket.rs`) | It overwrites only a pool of records whose group was given up. A tag changes no byte. | `the_objects_outlast_the_buckets_own_records_and_its_index` |
-| `cluster ceph mark_unfound_lost` | Every running holder's disk has been searched in vain, unless the operator insists. | `objects_come_back_from_a_last_holder_that_could_not_read_them_for_a_while` |
+| `cluster ceph mark_unfound_lost` | Every running holder's disk has been searched in vain, and Ceph will keep the latest version on any, unless the operator insists. | `objects_come_back_from_a_last_holder_that_could_not_read_them_for_a_while` |
 | `cluster ceph`, otherwise | Nothing. No supervisor acts on an operator's `osd lost`. | `objects_are_kept_whose_last_holder_is_away_and_was_declared_lost` |

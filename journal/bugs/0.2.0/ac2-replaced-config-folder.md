@@ -12,3 +12,6 @@ A lock on the data folder was weighed. But a running supervisor of 0.2.0 holds n
 **Left.** Two configs at *different* paths that name one data folder are not noticed.
 
 **Test.** `a_host_whose_config_folder_was_replaced_is_neither_called_stopped_nor_started_twice`.
+
+**Two more guards,** for a second config at another path. A supervisor of any role also locks its data folder, and waits while another has it.
+One of an earlier release has no such lock, so a storage supervisor also waits while any program holds Ceph's own lock on the store. `a_store_that_another_daemon_has_open_is_not_taken_for_damaged` shows that one.

@@ -11,8 +11,8 @@
 
 At first a host's check took 90 s on an almost empty store, since Ceph skips two of three chances to begin a scrub. `osd_scrub_backoff_ratio = 0` ends that.
 
-**Left of K6.** Bytes that rot under a running daemon are found within a week. In a store of the user's own, nothing of ours reads old chunks again.
+**Left of K6.** Bytes that rot under a running daemon are found within a week. Only a read can show them, so a shorter period would narrow that and never close it. `nobody_vouches_for_a_copy_that_has_rotted_under_a_running_daemon` is expected to fail. In a store of the user's own, nothing of ours reads old chunks again.
 
-**Cost.** Each start of a storage host reads all copies of its groups once, in the background. `check-copies` does not wait for that.
+**Cost.** Each start of a storage host reads all copies of its groups once, in the background. At first `check-copies` [did not wait for that](i12-check-copies-precedes-the-scrub.md).
 
 **Test.** `a_bad_sector_on_one_disk_after_another_loses_nothing`, and the strike `bad-sectors`.

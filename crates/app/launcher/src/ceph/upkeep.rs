@@ -111,3 +111,30 @@ fn next_growth(pool: &Pool, map: &Map) -> Option<(&'static str, u32)> {
         (groups < pool.pg_num_target).then(|| ("pg_num_actual", pool.pg_num_target.min(2 * groups)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Role;
+    use crate::ceph::{ADMINISTRATOR, OPTIONS_FILE};
+    use crate::process::Order;
+    use crate::site::{Site, holds_within};
+    use crate::supervisor::Stopped;
+    use crate::testing::TestCluster;
+
+    /// The order goes to an idle supervisor, so that the monitors run on.
+    #[test]
+    fn the_upkeep_ends_between_its_steps_once_told_to_stop() {
+        let cluster = TestCluster::with_roles(0, &[Role::Monitor]).unwrap();
+        let site = Site::open(cluster.client_file().parent().unwrap()).unwrap();
+        let supervisor = Supervisor::new(site.find("storage-0").unwrap().clone()).unwrap();
+        supervisor.process.give(Order::Stop).unwrap();
+        let mut monitors = site.processes.iter().filter(|it| it.role == Role::Monitor).cycle();
+        assert!(holds_within(Duration::from_secs(240), || {
+            let process = monitors.next().unwrap().clone();
+            let setup = Setup { file: process.run_folder().join(OPTIONS_FILE), process };
+            let step = |session| Upkeep::new(&supervisor).step(&supervisor, &setup, &session);
+            setup.connect(ADMINISTRATOR).and_then(step).is_err_and(|error| error.is::<Stopped>())
+        }));
+    }
+}

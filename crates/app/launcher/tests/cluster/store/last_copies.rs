@@ -256,3 +256,19 @@ fn two_machines_take_no_write_while_a_store_runs_that_was_set_aside() {
     store.write(OBJECTS..OBJECTS + 1);
     store.check(0..OBJECTS + 1);
 }
+
+#[test]
+fn nobody_vouches_for_a_copy_that_has_rotted_under_a_running_daemon() {
+    let store = Store::start();
+    ["key=nodown", "key=noout"].iter().for_each(|flag| drop(store.ceph("osd set", flag)));
+    store.start_and_fill(&DISKS);
+    store.write(0..1);
+    let holders =
+        || Vec::from_iter(DISKS.into_iter().filter(|name| !store.spots(name, 0).is_empty()));
+    let holder = eventually("four copies", || holders().get(3).copied().ok_or(()));
+    store.spots(holder, 0).iter().try_for_each(Spot::flip).unwrap();
+    open_bug("K6", "it vouches", || {
+        eventually("all copies", || store.cluster.check_copies());
+        assert!(holders().contains(&holder), "it vouches for a rotted copy");
+    });
+}

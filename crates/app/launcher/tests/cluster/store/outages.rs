@@ -1,6 +1,8 @@
 //! Outages that lose nothing more, and must show, and end.
 
+use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, State};
+use contrail_testkit::open_bug;
 use serde_json::{Value, json};
 
 use super::joining::tell;
@@ -107,4 +109,18 @@ fn the_objects_outlast_the_buckets_own_records_and_its_index() {
     store.write(OBJECTS..2 * OBJECTS);
     store.check(0..2 * OBJECTS);
     store.check_listed(0..2 * OBJECTS);
+}
+
+#[test]
+fn the_monitors_serve_after_a_blackout_though_one_stays_dead() {
+    let cluster = TestCluster::with_roles(0, &[Role::Monitor]).unwrap();
+    cluster.kill_all().unwrap();
+    ["monitor-0", "monitor-1"].iter().for_each(|name| cluster.begin_start(name).unwrap());
+    open_bug("K37", "waits for the dead one", || {
+        eventually("a quorum", || {
+            let status = cluster.status("monitor-0").unwrap();
+            assert!(!status.detail.starts_with("for monitor-2"), "it waits for the dead one");
+            (status.state == State::Ready).then_some(()).ok_or(status.detail)
+        });
+    });
 }
