@@ -17,7 +17,9 @@ Letting every run under retention use the reserve was rejected: it only moves th
 
 **Cost.** One more parameter, and one read of etcd for each save.
 
-**Not mended.** A start moves only to a saved key. If retention is first set when the store is full, a run that is under a day old may have none. Over 89% nothing is taken.
+**A run with no saved key** cannot move its start, as when retention is first set on a full store. If the start stays though all is old, the sender offers its whole backlog, which has a key by then.
+
+**Limit.** That backlog must fit its user's 3%, or one uploader could fill the store. Over 89% nothing is taken.
 
 **Test.** `neither_a_quota_nor_a_full_store_refuses_the_length_that_lets_the_past_expire`, `a_full_store_gets_the_shortest_length_that_lets_the_past_expire`. The script covers the quota. The full store was not tried on Ceph.
-Also `a_client_that_only_claims_to_make_room_cannot_fill_the_store_for_others` and `a_store_with_room_for_a_part_of_the_backlog_gets_that_part`.
+Also `a_full_store_gets_a_key_from_a_run_that_cannot_move_its_start`, `a_client_that_only_claims_to_make_room_cannot_fill_the_store_for_others` and `a_store_with_room_for_a_part_of_the_backlog_gets_that_part`.

@@ -16,4 +16,4 @@
 
 **Cost.** One read of etcd for each search for a run's manifest.
 
-**Test.** `a_run_is_read_though_listings_miss_its_manifest`. The second listing of labels has none.
+**Test.** `a_run_is_read_though_listings_miss_its_manifest`. What is left: `a_hold_that_etcd_has_lost_counts_though_listings_miss_its_label`.

@@ -146,6 +146,7 @@ class KeptFrom:
             f"The run's start has expired: only what follows instruction {self.instruction} is "
             f"covered, from input {self.input} and output {self.output} on."
             " A connection that was opened earlier has no known peer."
+            " Earlier IDs of the run cover its start, unless retention has deleted it."
         )
 
 

@@ -10,7 +10,8 @@ export function Expired({ keptFrom }: { keptFrom: QueryStatus["kept_from"] }) {
     <Notice title="The run's start has expired">
       Only what follows instruction {digits(keptFrom.instruction)} is covered, from input{" "}
       {digits(keptFrom.input)} and output {digits(keptFrom.output)} on. A connection that was opened
-      earlier has no known peer.
+      earlier has no known peer. Earlier IDs of the run cover its start, unless retention has
+      deleted it.
     </Notice>
   );
 }

@@ -36,6 +36,8 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// Once its run has ended, a recorder takes a refusal as final if it has lasted this long.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(60);
+/// Earlier ones may have been drafted before the recorder had the cluster's advice.
+const SAVES_UNTIL_ADVICE_SHOWS: u64 = 3;
 /// Mending reads the whole spool, so while a run goes on it is repeated only this often.
 const MENDING_PERIOD: Duration = Duration::from_secs(600);
 
@@ -58,6 +60,8 @@ pub struct Sender {
     start: InstructionCount,
     /// Whether the cluster has had no room since then.
     is_short_of_room: bool,
+    /// The number of the save that was due when all that the cluster has was first found to be old.
+    all_old_at: Option<u64>,
     /// With which this process has begun the upload.
     upload_key: Option<String>,
     /// From the last check of the upload, if that was answered.
@@ -115,6 +119,7 @@ impl Sender {
             shown: delivered,
             start: delivered,
             is_short_of_room: false,
+            all_old_at: None,
             upload_key: None,
             advice: None,
             damage: None,
@@ -305,7 +310,7 @@ impl Sender {
 
     /// What to send if there is no room for all that is `due`: the longest length whose chunks have been
     /// taken. Failing that it is the shortest, if the run's old part can then expire.
-    fn step_towards(&self, due: &Save) -> Option<Arc<Save>> {
+    fn step_towards(&mut self, due: &Save) -> Option<Arc<Save>> {
         if !self.is_short_of_room {
             return None;
         }
@@ -313,8 +318,19 @@ impl Sender {
         let first_unsent = self.spool.ledger().first_unsent(due);
         let step = self.spool.ledger().backlog.step(first_unsent);
         let makes_room = start.instructions > self.start;
-        let step = step.filter(|step| makes_room || step.number < first_unsent)?;
-        Some(Arc::new(Save { makes_room, ..step.starting_at(start)? }))
+        if let Some(step) = step.filter(|step| makes_room || step.number < first_unsent) {
+            return Some(Arc::new(Save { makes_room, ..step.starting_at(start)? }));
+        }
+        let longest = self.lacks_key(due).then(|| self.spool.ledger().backlog.step(u64::MAX))??;
+        Some(Arc::new(Save { makes_room: true, ..longest.starting_at(start)? }))
+    }
+
+    /// Whether the run's start stays though all that is saved is old. It can move only to a saved key.
+    fn lacks_key(&mut self, due: &Save) -> bool {
+        let keep_from = self.advice.map_or(0, |advice| advice.keep_from.0);
+        let is_all_old = keep_from > 0 && keep_from >= self.delivered.0;
+        self.all_old_at = is_all_old.then(|| self.all_old_at.unwrap_or(due.number));
+        self.all_old_at.is_some_and(|number| due.number >= number + SAVES_UNTIL_ADVICE_SHOWS)
     }
 
     /// If the disk has spoiled a chunk, this makes it again, or else sends the part of the run before it.
@@ -375,7 +391,7 @@ impl Sender {
             } else if kind == PartKind::Length || outcome.is_ok() {
                 self.delivered = save.manifest.facts().instructions;
                 self.start = save.manifest.facts().start.instructions;
-                self.is_short_of_room = false;
+                (self.is_short_of_room, self.all_old_at) = (false, None);
                 // The next sender would need every chunk, if it could not tell where they have gone.
                 let may_remove = self.stored_address == self.address;
                 let deliver = move |ledger: &mut Ledger| {

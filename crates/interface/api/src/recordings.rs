@@ -114,7 +114,7 @@ impl fmt::Display for KeptFrom {
             formatter,
             "The run's start has expired: only what follows instruction {instruction} is covered, \
              from input {input} and output {output} on. A connection that was opened earlier has no \
-             known peer."
+             known peer. Earlier IDs of the run cover its start, unless retention has deleted it."
         )
     }
 }

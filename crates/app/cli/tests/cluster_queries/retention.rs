@@ -1,13 +1,17 @@
 //! A live run's newest seconds, and a run whose start expires while it is recorded.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use contrail_api::{COMPACT_ROWS, ErrorCode, KeptFrom, SavedRecording};
 use contrail_client::{Method, Node};
 use contrail_machine::EventNumber;
 use contrail_query::Query;
+use contrail_recording::{Options, record_in_memory};
 use contrail_recording::{Recording, Side};
 use contrail_settings::NodeSettings;
+use contrail_testkit::echo_elf;
+use futures::FutureExt;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::process::Command;
@@ -22,6 +26,8 @@ use crate::harness::{
 
 /// Only there to turn a hang into a failure. A run ages by rounds, however long they take.
 const CLEANING_ROUNDS_MAX: usize = 100;
+/// A cluster that takes a tiny upload within this time can take a run's end within ten seconds.
+const HEALTHY_UPLOAD_TIME: Duration = Duration::from_secs(1);
 
 /// The answer to a query about everything, for an echo with these `facts`.
 fn echoed(facts: &Value) -> String {
@@ -72,6 +78,16 @@ pub(crate) async fn await_expiry(site: &Site, length: &str) {
         await_cleaning(site).await;
     }
     panic!("the length stays");
+}
+
+async fn expires_under_constant_saves(site: &Site, recorder: &mut Recorder, length: &str) {
+    let is_over = Cell::new(false);
+    let talk = async {
+        while !is_over.get() {
+            recorder.talk(1).await;
+        }
+    };
+    tokio::join!(talk, await_expiry(site, length).map(|()| is_over.set(true)));
 }
 
 /// Waits until the cleaner next begins to look for pasts that have expired.
@@ -133,11 +149,22 @@ async fn a_run_is_found_and_its_newest_output_is_answered_before_any_checkpoint(
 }
 
 /// Whether the recorder itself has sent the end of its run. It may leave that in its spool only after ten
-/// seconds, or once it has found the cluster away.
+/// seconds, or once it has found the cluster away, and only if other uploads were slow meanwhile too.
 async fn terminate(mut recorder: Recorder, site: &Site, folder: &std::path::Path) -> bool {
     let told_at = Instant::now();
-    let status = recorder.end_with(Signal::TERM).await;
+    let (is_over, mut slowest) = (Cell::new(false), Duration::ZERO);
+    let probe = async {
+        while !is_over.get() {
+            let began = Instant::now();
+            let run = record_in_memory(&echo_elf(8), [], &Options::default()).unwrap();
+            site.client.upload(&*run.store(), "probe", &|_, _| ()).await.unwrap();
+            slowest = slowest.max(began.elapsed());
+        }
+    };
+    let (status, ()) =
+        tokio::join!(recorder.end_with(Signal::TERM).inspect(|_| is_over.set(true)), probe);
     if status != Some(0) {
+        assert!(slowest > HEALTHY_UPLOAD_TIME, "the end is unsent, though the cluster was healthy");
         let said = recorder.last_words().await;
         let has_cause = told_at.elapsed().as_secs() >= 10 || said.contains("the run waits in");
         assert!(status == Some(75) && has_cause, "{status:?}: {said}");
@@ -183,7 +210,7 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
     site.ok("recordings release routing", "").await;
 
     move_start(&site, &mut recorder, "routing", |start| start.output.0 > 0).await;
-    await_expiry(&site, &length).await;
+    expires_under_constant_saves(&site, &mut recorder, &length).await;
     let refusal = site.client.submit(&early.recording, &Query::default()).await.unwrap_err();
     assert_eq!(refusal.code(), Some(ErrorCode::LengthExpired), "{refusal}");
     let repeat = site.client.submit_once(&length, &Query::default(), "early").await.unwrap();

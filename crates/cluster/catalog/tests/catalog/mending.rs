@@ -7,7 +7,7 @@ use contrail_recording::ChunkHash;
 use contrail_store::ChunkCache;
 use object_store::ObjectStoreExt;
 
-use crate::fixture::{Commands, Fixture, Sample, named, user};
+use crate::fixture::{Commands, Fixture, Sample, hold, named, user};
 
 /// Keeps the size.
 async fn damage(fixture: &Fixture, folder: UploadId, name: &str) {
@@ -393,4 +393,17 @@ async fn a_second_copy_passes_its_labels_on_once_however_often_its_manifest_is_s
     let rerun = catalog.begin(&ada, &state("open"), Some(sample.id)).await.unwrap();
     assert_eq!(sample.finish(catalog, upload).await.unwrap().label.tags["state"], "closed");
     assert_eq!(sample.finish(catalog, rerun).await.unwrap().label.tags["state"], "open");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_that_etcd_has_lost_counts_though_listings_miss_its_label() {
+    const SYMPTOM: &str = "a held recording was deleted";
+    let (fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
+    sample.upload(&fixture.catalog).await.unwrap();
+    let backup = fixture.back_up().await;
+    let held = fixture.catalog.relabel_named(sample.id, None, &ada, &hold(true)).await.unwrap();
+    fixture.restore(backup).await;
+    *fixture.store.unlisted.lock().unwrap() = Some(format!("/{:020}", held.label.version).leak());
+    let outcome = fixture.catalog.delete_named(sample.id, None, &ada).await;
+    contrail_testkit::open_bug("Z10", SYMPTOM, || assert!(outcome.is_err(), "{SYMPTOM}"));
 }

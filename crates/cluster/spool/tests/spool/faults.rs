@@ -274,3 +274,24 @@ fn a_runs_start_follows_a_clock_that_is_set_before_the_cluster_is_reached() {
         assert!((sent.parse::<i64>().unwrap() - started).abs() < HOUR / 2);
     }
 }
+
+#[test]
+fn a_full_store_gets_a_key_from_a_run_that_cannot_move_its_start() {
+    let site = Site::new();
+    let (_sender, saved) = (site.follow(), || site.heard.lock().unwrap().saved.len());
+    let fill = then(|| {
+        acknowledges_a_length(&site);
+        let mut store = site.cluster.store();
+        (store.is_full, store.has_retention) = (true, true);
+    });
+    let is_tried = || {
+        let tries = || site.heard.lock().unwrap().warnings.len();
+        let before = tries();
+        eventually(|| saved() > 1 || tries() > before);
+    };
+    let mut script = Script::of([Message(1), fill]);
+    script.steps.extend((2..20).flat_map(|bytes| [Message(bytes), then(is_tried)]));
+    let saving = Saving { has_interim_saves: false, ..saving(true) };
+    script.record(site.spool().store(), &Options::checkpoint_every(PER_MESSAGE), saving).unwrap();
+    eventually(|| saved() > 1);
+}
