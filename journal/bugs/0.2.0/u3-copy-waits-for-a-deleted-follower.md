@@ -8,6 +8,7 @@
 
 **Fix.** A run is known by its claim. Whatever announces, describes or deletes a stream reads the length's oldest claim and that claim's run from etcd.
 Only the planning of queries uses a remembered run, which lasts 10 s and is replaced by each such read. A waiting query asks again every 2 s while the tip stands still, and so also learns of a fork or a deletion.
+A run's follower is shown only to that run's readers.
 
 **Deleted.** `stream_of`, the waiter's memory of the generation that it had announced, and the cache's two ways of forgetting.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A save is announced to the run of its own claim. A record that names another claim is replaced, so one that 0.2.0 has left is mended too. The deletion of a claim looked its run up by ID in the same way, and now does so by claim.
 
-**Cost.** An uploaded copy of an unfinished run is linked at once, beside the run.
+**Cost.** What replicas share is linked for each of them.
 
 **Test.** `runs_that_share_lengths_each_have_their_own_graph`.

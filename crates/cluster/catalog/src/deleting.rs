@@ -104,7 +104,7 @@ impl Catalog {
     }
 
     /// A condition under which no query on the recording needs `folder`. If some need it now, this is
-    /// an error, or `None` if `remover` can cancel none of them.
+    /// an error, or `None` if the folder can be kept for them instead.
     async fn spares_queries(
         &self,
         id: RecordingId,
@@ -116,10 +116,10 @@ impl Catalog {
             return Ok(Some(present(&length_key(id, other.folder))));
         }
         let is_in_the_way = |pin: &&KeyValue| {
-            // A pin names no user if its query is done, and so cannot be cancelled.
+            // A pin names no user if its query is done, or is a flow that has not come here.
             let can_cancel =
                 |user: &User| user.administrator || pin.value() == user.name.as_bytes();
-            remover.is_none_or(|user| !pin.value().is_empty() && can_cancel(user))
+            !pin.value().is_empty() && remover.is_none_or(can_cancel)
         };
         let pins = self.etcd.list(&pins_key(id)).await?;
         if let Some(pin) = pins.iter().find(is_in_the_way) {
@@ -166,7 +166,7 @@ impl Catalog {
         };
         for id in Vec::from_iter(self.etcd.list(KEPT).await?.iter().filter_map(recording)) {
             is_done &= match self.spares_queries(id, folder, None).await {
-                Err(Error::InUse { .. }) => false,
+                Err(Error::InUse { .. }) | Ok(None) => false,
                 condition => {
                     let release = TxnOp::delete(kept_key(id, folder), None);
                     let conditions = condition?.into_iter().chain([unchanged.clone()]);

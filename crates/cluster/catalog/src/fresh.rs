@@ -2,12 +2,13 @@
 //!
 //! A fresh length is entered like any other, but nothing is promised of it, and every later length has
 //! all of its events. So each save drops an old one, and the catalog does not grow. One that a request
-//! has named is *asked about*, and stays far longer. One that a follower replays stays until that is done.
-//! No clock is involved.
+//! has named is *asked about*, and stays far longer. One that a follower replays, or from which a saved answer is computed on demand,
+//! is pinned. No clock is involved.
 
 use std::collections::HashSet;
+use std::fmt::Display;
 
-use contrail_etcd::{Compare, CompareOp, KeyValue, Lease, TxnOp};
+use contrail_etcd::{Compare, CompareOp, KeyValue, TxnOp};
 use contrail_recording::RecordingId;
 use object_store::{ObjectStoreExt, PutPayload};
 
@@ -20,15 +21,14 @@ pub const FRESH_LENGTHS_MAX: usize = 32;
 const ASKED_LENGTHS_MAX: usize = 512;
 /// Even a hold must not let readers fill a run's quota of lengths, and so stop its saves.
 const HELD_ASKED_LENGTHS_MAX: usize = 16_384;
-/// `RECORDING/LEASE`: nothing, under that lease.
-const FRESH_PINS: &str = "/contrail/catalog/fresh-pins/";
+/// `RECORDING/HOLDER`: nothing. These lie outside the catalog, so that backups have them.
+const FRESH_PINS: &str = "/contrail/fresh-pins/";
 
 impl Catalog {
-    /// Keeps later saves from pushing a length out, for as long as the lease lasts. Unlike a query's
-    /// [pin](crate::pin), this puts off no deletion and no expiry.
-    pub async fn pin_fresh(&self, id: RecordingId, lease: &Lease) -> Result<(), Error> {
-        let key = format!("{FRESH_PINS}{id}/{:x}", lease.id().0);
-        self.change([], [TxnOp::put(key, "", lease.attach())]).await.map(drop)
+    /// While etcd has this key, later saves do not push the length out. Unlike a running query's [pin](crate::pin),
+    /// it puts off no deletion and no expiry.
+    pub fn fresh_pin_key(id: RecordingId, holder: impl Display) -> String {
+        format!("{FRESH_PINS}{id}/{holder}")
     }
 
     /// Keeps a fresh length of `folder` for longer. It does nothing to any other length.
@@ -116,7 +116,7 @@ impl Catalog {
             }
             let untouched = Compare::mod_revision(key.key(), CompareOp::Equal, key.mod_revision());
             let is_asked = key.key().starts_with(asked_key(name).as_bytes());
-            let unpinned = absent(&format!("{FRESH_PINS}{id}/")).with_prefix();
+            let unpinned = absent(&Catalog::fresh_pin_key(id, "")).with_prefix();
             if self.unlist(name, id, vec![untouched, unpinned, folder.unchanged()]).await? {
                 if is_asked {
                     self.note_expired(name, &[id]).await?;

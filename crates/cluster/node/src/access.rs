@@ -22,6 +22,7 @@ use moka::future::Cache;
 use crate::Node;
 use crate::http::recordings::{refusal, saved};
 use crate::rollbacks::EtcdCheck;
+use crate::service::Service;
 
 const EVERYONE: &str = "everyone";
 /// A query remembers at most so many claims. To leave one out can only cost its readers the query.
@@ -182,6 +183,16 @@ impl Node {
             && (has_lost_claim || self.is_deleted(origin, folders).await?))
     }
 
+    /// Whether the token may read a claim that had the query's length, and has outlived it.
+    async fn reads_run_of(&self, token: &Token, origin: &Origin) -> Result<bool, ApiError> {
+        for &claim in origin.claims.iter() {
+            if self.reads_claim(token, claim).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     async fn is_running_link(&self, id: QueryId, origin: &Origin) -> Result<bool, ApiError> {
         let Some(policy) = origin.linked_policy else { return Ok(false) };
         Ok(self.queries.running_link(origin.recording, policy).await? == Some(id))
@@ -227,6 +238,9 @@ impl Node {
             (Ok(_), _) => Ok(Access::Full),
             (Err(error), is_own) => match error.code {
                 ErrorCode::UnknownRecording if is_own => saved_only().await,
+                ErrorCode::UnknownRecording if self.reads_run_of(token, &origin).await? => {
+                    Ok(Access::SavedOnly(id))
+                }
                 ErrorCode::UnknownRecording => Err(deleted()),
                 ErrorCode::Forbidden
                     if is_own

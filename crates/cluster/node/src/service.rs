@@ -77,6 +77,12 @@ pub(crate) trait Service: Send + Sync {
     ) -> Result<Option<SavedRecording>, ApiError> {
         Ok(None)
     }
+    async fn reads_claim(&self, token: &Token, claim: UploadId) -> Result<bool, ApiError> {
+        match self.describe_claim(token, claim).await {
+            Err(error) if error.code == contrail_api::ErrorCode::Forbidden => Ok(false),
+            outcome => Ok(outcome?.is_some()),
+        }
+    }
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError>;
     async fn has_every_claim(&self, user: &str, id: RecordingId) -> Result<bool, ApiError>;
     /// It counts against `user` until it is dropped.

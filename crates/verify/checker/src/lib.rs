@@ -20,3 +20,4 @@ pub mod load;
 mod lookups;
 mod node_logs;
 mod questions;
+mod store_probe;

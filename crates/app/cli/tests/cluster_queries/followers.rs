@@ -30,6 +30,7 @@ use tokio::task::block_in_place;
 
 use crate::greedy_users::metric;
 use crate::harness::{NodeTask, Site, assert_answer, ended, eventually, oracle};
+use crate::shares::user;
 
 const INSTRUCTIONS: u64 = 40_000_000;
 const CHECKPOINTS: u64 = 40;
@@ -449,4 +450,28 @@ async fn a_node_of_one_core_follows_many_quiet_runs() {
     }
     let are_followed = async || metric(&site, "contrail_followers").await == Some(RUNS as f64);
     eventually("each run has a follower", are_followed).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_runs_readers_outlast_its_lengths_and_the_owner_of_a_copy_is_none_of_them() {
+    let limits = Limits { kept_past_seconds: Some(4), ..Limits::default() };
+    let site = Site::with_limits(1, limits).await;
+    let (bob, eve) = (user(&site, "bob").await, user(&site, "eve").await);
+    let mut run = GrowingRun::begin_keeping(&site, Some(INSTRUCTIONS / 20)).await;
+    let first = run.grow_until(|span| span.end.0 >= INSTRUCTIONS / 20).await;
+    site.ok("recordings share routing user:bob", "").await;
+    let query = check_flows(&site.client, &first, Policy::Table).await.id;
+    await_linked(&site, &first, Policy::Table).await;
+    eve.upload(&*first.store(), "copy", &|_, _| ()).await.unwrap();
+    assert!(graph_of(&bob, &first).await.follower.is_some());
+    assert_eq!(graph_of(&eve, &first).await.follower, None);
+    eve.delete_recording(first.id()).await.unwrap();
+
+    run.grow_until(|span| span.start > first.span().start).await;
+    crate::retention::await_expiry(&site, &first.id().to_string()).await;
+    bob.status(&query).await.unwrap();
+    assert_eq!(
+        eve.status(&query).await.unwrap_err().code(),
+        Some(contrail_api::ErrorCode::Forbidden)
+    );
 }

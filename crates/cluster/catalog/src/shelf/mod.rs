@@ -26,7 +26,7 @@ use crate::Catalog;
 use crate::state::lengths_key;
 
 const LINEAGES_MAX: u64 = 4096;
-/// A length passes to the run of its copy when its first claim loses it.
+/// A copy of a length belongs to that run only until the run loses it.
 const LINEAGE_KEPT_FOR: Duration = Duration::from_secs(10);
 const DELETION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 /// Planning holds a recording for less than this.

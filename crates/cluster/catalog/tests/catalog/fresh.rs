@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use contrail_catalog::{FRESH_LENGTHS_MAX, Role, pin};
-use contrail_etcd::{Lease, Txn};
+use contrail_catalog::{Catalog, FRESH_LENGTHS_MAX, Role, pin};
+use contrail_etcd::{Lease, Txn, TxnOp};
 
 use crate::fixture::{Fixture, Sample};
 use crate::service::Service;
@@ -92,7 +92,8 @@ async fn a_fresh_length_stays_for_as_long_as_the_lease_of_its_followers_pin() {
     let mut service = Service::start(catalog).await;
     let followed = send_fresh(&mut service).await;
     let lease = Lease::hold(etcd, Duration::from_secs(3600)).await.unwrap();
-    catalog.pin_fresh(followed.id, &lease).await.unwrap();
+    let pin = TxnOp::put(Catalog::fresh_pin_key(followed.id, "follower"), "", lease.attach());
+    etcd.txn(Txn::new().and_then([pin])).await.unwrap();
     serve(&mut service, INTERVALS).await;
     followed.assert_whole(catalog).await;
 

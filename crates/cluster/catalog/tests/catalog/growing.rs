@@ -199,6 +199,23 @@ async fn a_recording_expires_unless_it_is_held_in_use_or_growing_and_not_by_a_ju
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_recording_expires_under_a_pin_that_names_no_user_and_its_bytes_stay_for_that() {
+    let fixture = Fixture::start().await;
+    let (Fixture { catalog, etcd, .. }, sample) = (&fixture, Sample::new(1));
+    sample.upload(catalog).await.unwrap();
+    for (change, stays) in [(pin(sample.id, "flow", ""), true), (unpin(sample.id, "flow"), false)] {
+        etcd.txn(Txn::new().and_then([change])).await.unwrap();
+        for _ in 0..2 {
+            catalog.expire(Duration::ZERO, Duration::ZERO, &BTreeSet::new()).await.unwrap();
+            catalog.clean(0).await.unwrap();
+        }
+        assert_eq!(catalog.list().await.unwrap(), []);
+        assert_eq!(catalog.is_readable_for_queries(sample.id).await.unwrap(), stays);
+        assert_eq!(fixture.objects().await.is_empty(), !stays);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_end_that_lacks_a_chunk_leaves_the_run_open_for_its_sound_part() {
     let Fixture { catalog, .. } = &Fixture::start().await;
     let spooled = LabelChange { started_unix_milliseconds: Some(1), ..named("run") };

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use axum::Json;
 use axum::extract::State;
-use contrail_api::{ApiError, ErrorCode, FollowerList, Graph, GraphList};
+use contrail_api::{ApiError, ErrorCode, FollowerList, Graph, GraphList, Token};
 use contrail_query::Policy;
 use utoipa_axum::routes;
 
@@ -13,7 +13,7 @@ use super::recordings::parse;
 use super::{Shared, SharedRoutes};
 use crate::graphs::{describe_graph, link_graph, list_graphs};
 use crate::queries::api_error;
-use crate::service::unless_deleted;
+use crate::service::{Service, unless_deleted};
 use crate::stored::unavailable;
 
 pub(super) fn routes() -> SharedRoutes {
@@ -29,11 +29,30 @@ pub(super) fn routes() -> SharedRoutes {
     responses((status = OK, body = GraphList), (status = "default", body = ApiError)))]
 async fn graphs(
     State(service): Shared,
+    Caller(token): Caller,
     Path(id): Path<String>,
 ) -> Result<Json<GraphList>, ApiError> {
     let id = parse("recording ID", &id)?;
     service.check_exists(id).await?;
-    Ok(Json(list_graphs(&*service, id).await?))
+    let mut list = list_graphs(&*service, id).await?;
+    for graph in &mut list.graphs {
+        hide_foreign_follower(&*service, &token, graph).await?;
+    }
+    Ok(Json(list))
+}
+
+/// The owner of a copy has the use of its run's graph, but learns nothing of how that run goes on.
+async fn hide_foreign_follower(
+    service: &dyn Service,
+    token: &Token,
+    graph: &mut Graph,
+) -> Result<(), ApiError> {
+    if let Some(follower) = &graph.follower
+        && !service.reads_claim(token, parse("claim", &follower.claim)?).await?
+    {
+        graph.follower = None;
+    }
+    Ok(())
 }
 
 /// How far each growing run that the caller may read is linked.
@@ -67,7 +86,9 @@ async fn link(
     let (id, policy) = (parse("recording ID", &id)?, parse_policy(&policy)?);
     service.check_exists(id).await?;
     let graph = link_graph(&*service, &token, id, policy).await;
-    unless_deleted(&*service, id, graph).await.map(Json)
+    let mut graph = unless_deleted(&*service, id, graph).await?;
+    hide_foreign_follower(&*service, &token, &mut graph).await?;
+    Ok(Json(graph))
 }
 
 /// Deletes a graph, or the verdict that it is too large. All claims on a recording share its graphs,

@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 use super::Queries;
 use super::attempt::Attempt;
 use super::failures::DEATHS_TO_QUARANTINE;
-use super::query_store::idempotency_key;
+use super::query_store::{Ownership, idempotency_key};
 use super::record::{Question, Record, key_conflict, new_id};
 use super::work::Stop;
 use crate::interest::Interest;
@@ -45,6 +45,7 @@ pub(crate) struct SavedAcross {
 struct ClusterSite {
     queries: Arc<Queries>,
     attempt: Arc<Attempt>,
+    id: QueryId,
     record: Record,
     /// On the account of the record's user.
     engine: Engine,
@@ -100,7 +101,7 @@ impl Queries {
     /// Returns the summary of the closed answer.
     pub(super) async fn write_flow(
         self: &Arc<Self>,
-        record: &Record,
+        Ownership { id, record, .. }: &Ownership,
         attempt: &Arc<Attempt>,
         first_step: Run,
         writer: &mut Writer,
@@ -110,6 +111,7 @@ impl Queries {
         let site = ClusterSite {
             queries: self.clone(),
             attempt: attempt.clone(),
+            id: *id,
             record: record.clone(),
             engine: self.parts.engine.for_user(&record.user),
             source: question.source(),
@@ -145,7 +147,9 @@ impl ClusterSite {
         if let Some(run) = admitted.filter(|_| recording == self.record.recording()) {
             return Ok(run);
         }
-        self.queries.find_workers(recording, query.policy).await.map_err(|_| Stop::Postponed)?;
+        let pin = self.queries.query_store.pin_as_used(self.id, &self.record.user, recording);
+        tokio::try_join!(pin, self.queries.find_workers(recording, query.policy))
+            .map_err(|_| Stop::Postponed)?;
         let attempt = (0, self.record.failures.lost().len() >= DEATHS_TO_QUARANTINE);
         Ok(self.engine.resume(new_id(), attempt, recording, query.clone(), self.source).await?)
     }

@@ -138,7 +138,7 @@ impl Coordinator {
             }
             let run = self.begin(run).await?;
             let Destination { writer, may_promise_early, .. } = destination;
-            let summary = queries.write_flow(&self.ownership.record, &attempt, run, writer).await?;
+            let summary = queries.write_flow(&self.ownership, &attempt, run, writer).await?;
             self.work().store(summary, writer, &attempt, may_promise_early).await
         };
         match self.supervise(work).await {

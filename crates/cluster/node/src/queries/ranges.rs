@@ -66,6 +66,6 @@ impl Queries {
 }
 
 pub(super) fn lost(how: &str) -> ApiError {
-    let reason = format!("the answer {how}, and its recording has been deleted");
+    let reason = format!("the answer {how}, and its recording has been deleted, or has expired");
     ApiError::new(ErrorCode::AnswerLost, reason)
 }

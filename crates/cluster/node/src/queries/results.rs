@@ -309,7 +309,8 @@ impl Results {
             || record.state.is_owed()
             || self.right.is_held() && self.queries.recording_exists(record.recording()).await?;
         if !may_run {
-            let reason = "the stored answer is lost, and its recording has been deleted";
+            let reason =
+                "the stored answer is lost, and its recording has been deleted, or has expired";
             return Err(ApiError::new(ErrorCode::AnswerLost, reason));
         }
         self.queries.adopt(snapshot).await

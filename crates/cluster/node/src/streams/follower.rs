@@ -7,9 +7,9 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use contrail_catalog::{Entry, UploadId};
+use contrail_catalog::{Catalog, Entry, UploadId};
 use contrail_engine::{Advance, Failure, Goal, Halt, Stream, StreamId};
-use contrail_etcd::Lease;
+use contrail_etcd::{Lease, Txn, TxnOp};
 use contrail_machine::Span;
 use contrail_recording::{Ending as RunEnding, RecordingId};
 use tokio::time::sleep;
@@ -241,7 +241,8 @@ impl<'a> Follower<'a> {
         self.pins.retain(|length, lease| !lease.has_expired() && in_use.remove(length));
         for length in in_use {
             let lease = Lease::hold(&registry.ledger.etcd, HOLD_LIFE).await?;
-            registry.catalog.pin_fresh(length, &lease).await?;
+            let pin = TxnOp::put(Catalog::fresh_pin_key(length, lease.id().0), "", lease.attach());
+            registry.ledger.etcd.txn(Txn::new().and_then([pin])).await?;
             self.pins.insert(length, lease);
         }
         Ok(())

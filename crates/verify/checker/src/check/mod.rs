@@ -22,7 +22,7 @@ use crate::corpus::{ANSWER_BYTES_MAX, Corpus};
 use crate::fault_log;
 use crate::history::{self, Exchange, Harm, Inquiry, Recollection, Reply, Request, Seconds, State};
 use crate::load::{COMMAND, KNOCKER, RECORDER};
-use crate::node_logs;
+use crate::{node_logs, store_probe};
 use costs::Costs;
 use ledger::Ledger;
 
@@ -92,6 +92,7 @@ impl Report {
     pub fn add_trial(&mut self, folder: &Path) -> Result<()> {
         let (corpus, history) = (Corpus::read(folder)?, history::read(folder)?);
         let (faults, store_outages) = (fault_log::read(folder)?, node_logs::store_outages(folder)?);
+        let store_outages = store_probe::confirm(folder, &store_outages)?;
         self.add(&Ledger::new(&corpus, &history, &faults, &store_outages));
         Ok(())
     }

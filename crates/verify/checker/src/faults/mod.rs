@@ -25,6 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use plan::{Disaster, Harm, Kind, Mishap, Strike, Target};
 
@@ -35,6 +36,7 @@ use crate::history::{self, Seconds};
 pub use crate::lab::Shape;
 use crate::lab::{self, LAB_FOLDER, Lab};
 use crate::load::{self, Crowd, Keeper, SETTLE_LIMIT, Scene};
+use crate::store_probe;
 
 /// A time with no fault at the start, against which the costs can be read.
 const CALM: Duration = Duration::from_secs(8);
@@ -88,6 +90,7 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
     let (mut interruption, mut termination) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let lab = Arc::new(Lab::start(&crowd.contrail, &trial.join(LAB_FOLDER), shape)?);
+    let store = lab.store()?;
     let keeper = match strikes.iter().any(|strike| matches!(strike, Strike::Claims(_))) {
         true => Some(Arc::new(Keeper::new(trial, &lab.client_file(), &crowd.contrail).await?)),
         false => None,
@@ -120,6 +123,8 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
     if load_may_begin.await.is_err() {
         return striking.await?;
     }
+    let probing = store_probe::keep_probing(store, trial.to_owned());
+    let _probing = AbortOnDropHandle::new(tokio::spawn(probing));
     let client_file = lab.client_file();
     let service =
         shape.retention.then(|| load::serve(trial, &client_file, &crowd.contrail, &scene));

@@ -6,9 +6,10 @@ use contrail_etcd::{Compare, CompareOp, Txn, TxnOp};
 use contrail_recording::RecordingId;
 
 use super::keys::{DEBTS, QUERIES, id_in, key};
-use super::{QuerySnapshot, QueryStore, in_batches, pin, pinned_by};
+use super::pins::{pin, pinned_by, unpin};
+use super::{QuerySnapshot, QueryStore};
 use crate::queries::record::Record;
-use crate::stored::{decode, encode, unavailable};
+use crate::stored::{decode, unavailable};
 
 pub(in crate::queries) struct Debt {
     pub(in crate::queries) id: QueryId,
@@ -29,23 +30,11 @@ impl QueryStore {
     ) -> Result<(), ApiError> {
         let revision = seen.map_or(0, |snapshot| snapshot.record_revision);
         let is_unchanged = Compare::mod_revision(key(QUERIES, id), CompareOp::Equal, revision);
-        self.txn(Txn::new().when([is_unchanged]).and_then(release(*id, pinned))).await.map(drop)
+        self.txn(Txn::new().when([is_unchanged]).and_then(unpin(*id, pinned))).await.map(drop)
     }
 }
 
 /// For the transaction that ends a query. It keeps its recordings if its answer is owed, and else lets them go.
 pub(super) fn settle(id: QueryId, record: &Record) -> Vec<TxnOp> {
-    let pinned = pinned_by(record);
-    if !record.state.is_owed() {
-        return release(id, &pinned);
-    }
-    let mut changes = pin(id, record);
-    changes.push(TxnOp::put(key(DEBTS, id), encode(&pinned), None));
-    changes
-}
-
-fn release(id: QueryId, pinned: &[RecordingId]) -> Vec<TxnOp> {
-    let mut changes = in_batches(pinned, |it| contrail_catalog::unpin(it, id));
-    changes.push(TxnOp::delete(key(DEBTS, id), None));
-    changes
+    if record.state.is_owed() { pin(id, record) } else { unpin(id, &pinned_by(record)) }
 }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use contrail_api::ApiError;
+use contrail_catalog::Catalog;
 use contrail_engine::QueryId;
 use contrail_etcd::{GetOptions, SortOrder, SortTarget, Txn, TxnOp};
 
@@ -117,6 +118,7 @@ impl QueryStore {
             let mut deletes =
                 Vec::from(prefixes.map(|prefix| TxnOp::delete(key(prefix, id), None)));
             deletes.push(TxnOp::delete(key(&sizes, trace_name(*id)), None));
+            deletes.push(TxnOp::delete(Catalog::fresh_pin_key(record.recording(), id), None));
             deletes.push(free_key(*id, record));
             TxnOp::txn(Txn::new().when(snapshot.unchanged()).and_then(deletes))
         };

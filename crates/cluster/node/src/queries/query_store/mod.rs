@@ -8,6 +8,7 @@ mod debts;
 mod expiry;
 mod keys;
 mod ownership;
+mod pins;
 mod restoring;
 
 use std::collections::{HashMap, HashSet};
@@ -51,10 +52,7 @@ const PAGE_BYTES: usize = 1 << 20;
 pub(super) const RECORDS_PER_READ: usize = 25;
 /// What a link that failed as `over_budget` leaves among the past links.
 const DID_NOT_FIT: &str = "over_budget";
-/// etcd allows 128 operations in a transaction. For a nested one it deducts the number of its parent's
-/// conditions or of its changes, whichever is greater.
-const PINS_PER_BATCH: usize = 100;
-/// So many of a flow's growing lengths are checked as it is saved. The others were the newest a moment ago.
+/// So many of a flow's recordings are checked as it is saved. The others were listed a moment ago.
 const CHECKED_LENGTHS_MAX: usize = 20;
 /// So many of a quick query's claims are checked as it is saved. To name one that has gone does no harm.
 const CHECKED_CLAIMS_MAX: usize = 32;
@@ -343,7 +341,7 @@ impl QueryStore {
         if is_large(record) {
             changes.push(TxnOp::put(key(&large_prefix(record), id), "", None));
         }
-        let lengths = growing_lengths(record).take(CHECKED_LENGTHS_MAX);
+        let lengths = pins::besides_its_own(record).into_iter().take(CHECKED_LENGTHS_MAX);
         let lengths_exist = Vec::from_iter(lengths.map(contrail_catalog::exists));
         conditions.extend(lengths_exist.clone());
         let revision = self.take(id, record, (me, lease), conditions, changes).await?;
@@ -621,6 +619,7 @@ pub(super) fn create_done(
         TxnOp::put(key(ended_prefix(record), id), record.user.as_str(), None),
     ];
     changes.extend(stored.into_iter().flat_map(|stored| put_answer(id, record, stored)));
+    changes.extend(pins::pin_if_on_demand(id, record));
     let txn = Txn::new().when(conditions).and_then(changes);
     Change { txn, contested_key: idempotency_key.into(), bytes }
 }
@@ -632,31 +631,9 @@ fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
         TxnOp::delete(key(ended_prefix(record), id), None),
     ];
     if let Job::Query(_) = record.job {
-        changes.extend(pin(id, record));
+        changes.extend(pins::pin(id, record));
     }
     changes
-}
-
-/// A user's pin keeps that user from deleting the recording. An owed answer may wait for days between its attempts,
-/// and its pins then name no user: a deletion goes ahead, and the bytes stay.
-fn pin(id: QueryId, record: &Record) -> Vec<TxnOp> {
-    let user = if record.state.needs_coordinator() { &record.user } else { "" };
-    in_batches(&pinned_by(record), |recording| contrail_catalog::pin(recording, id, user))
-}
-
-fn pinned_by(record: &Record) -> Vec<RecordingId> {
-    std::iter::once(record.recording()).chain(growing_lengths(record)).collect()
-}
-
-/// A flow pins these too. It pins no other run that has ended: by default it may look into all, and a
-/// steady stream of flows would then keep every recording from being deleted.
-fn growing_lengths(record: &Record) -> impl Iterator<Item = RecordingId> {
-    record.across().into_iter().flat_map(|across| across.scope.growing_lengths())
-}
-
-fn in_batches(recordings: &[RecordingId], change: impl Fn(RecordingId) -> TxnOp) -> Vec<TxnOp> {
-    let changes = Vec::from_iter(recordings.iter().copied().map(change));
-    changes.chunks(PINS_PER_BATCH).map(|batch| TxnOp::txn(Txn::new().and_then(batch))).collect()
 }
 
 fn disown(id: QueryId, record: &Record) -> Vec<TxnOp> {
@@ -679,6 +656,7 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
         }
         Job::Query(_) => {
             changes.extend(debts::settle(id, record));
+            changes.extend(pins::pin_if_on_demand(id, record));
             if record.state.needs_no_parts() {
                 changes.push(TxnOp::put(key(LEFTOVERS, id), "", None));
                 changes.push(TxnOp::delete(key(&answer_sizes_prefix(&record.user), id), None));

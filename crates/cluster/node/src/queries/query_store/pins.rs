@@ -1,0 +1,78 @@
+//! The recordings that a query keeps readable.
+//!
+//! A pin that names the query's user puts off the recording's expiry, and that user's deletion. Under one that names
+//! nobody those go ahead, and only the bytes stay. A flow may look into every recording, so it names its user only
+//! where it has arrived: a steady stream of flows would otherwise keep them all.
+
+use contrail_api::ApiError;
+use contrail_catalog::Catalog;
+use contrail_engine::QueryId;
+use contrail_etcd::{Compare, CompareOp, Txn, TxnOp};
+use contrail_recording::RecordingId;
+
+use super::QueryStore;
+use super::keys::{DEBTS, key, running_prefix};
+use crate::queries::record::Record;
+use crate::stored::encode;
+
+/// etcd allows 128 operations in a transaction. For a nested one it deducts the number of its parent's
+/// conditions or of its changes, whichever is greater.
+const PINS_PER_BATCH: usize = 100;
+
+impl QueryStore {
+    /// For a recording that a flow has reached. It does nothing once the flow has ended.
+    pub(in crate::queries) async fn pin_as_used(
+        &self,
+        id: QueryId,
+        user: &str,
+        recording: RecordingId,
+    ) -> Result<(), ApiError> {
+        let is_running = Compare::version(key(&running_prefix(user), id), CompareOp::Greater, 0);
+        let pin = contrail_catalog::pin(recording, id, user);
+        self.txn(Txn::new().when([is_running]).and_then([pin])).await.map(drop)
+    }
+}
+
+/// An owed answer may wait for days between its attempts, and its pins then name no user.
+///
+/// Pins that the query's end might leave behind are listed with the debts, where a reaper finds them. A node of an
+/// earlier release may end a flow, and knows only of some.
+pub(super) fn pin(id: QueryId, record: &Record) -> Vec<TxnOp> {
+    let (is_running, others) = (record.state.needs_coordinator(), besides_its_own(record));
+    let mut changes = in_batches(&others, |recording| contrail_catalog::pin(recording, id, ""));
+    let user = if is_running { &record.user } else { "" };
+    changes.push(contrail_catalog::pin(record.recording(), id, user));
+    if !is_running || !others.is_empty() {
+        changes.push(TxnOp::put(key(DEBTS, id), encode(&pinned_by(record)), None));
+    }
+    changes
+}
+
+pub(super) fn unpin(id: QueryId, pinned: &[RecordingId]) -> Vec<TxnOp> {
+    let mut changes = in_batches(pinned, |it| contrail_catalog::unpin(it, id));
+    changes.push(TxnOp::delete(key(DEBTS, id), None));
+    changes
+}
+
+/// For a query that ends. An answer on demand is lost with its recording, so a fresh length stays until the query expires.
+pub(super) fn pin_if_on_demand(id: QueryId, record: &Record) -> Option<TxnOp> {
+    record.state.told_answer().filter(|answer| answer.on_demand)?;
+    Some(TxnOp::put(Catalog::fresh_pin_key(record.recording(), id), "", None))
+}
+
+pub(super) fn pinned_by(record: &Record) -> Vec<RecordingId> {
+    [vec![record.recording()], besides_its_own(record)].concat()
+}
+
+/// The lengths of growing runs come first, since those go soonest.
+pub(super) fn besides_its_own(record: &Record) -> Vec<RecordingId> {
+    let Some(across) = record.across() else { return Vec::new() };
+    let mut listed = std::collections::HashSet::from([record.recording()]);
+    let all = across.scope.growing_lengths().chain(across.scope.recordings());
+    all.filter(|&recording| listed.insert(recording)).collect()
+}
+
+fn in_batches(recordings: &[RecordingId], change: impl Fn(RecordingId) -> TxnOp) -> Vec<TxnOp> {
+    let changes = Vec::from_iter(recordings.iter().copied().map(change));
+    changes.chunks(PINS_PER_BATCH).map(|batch| TxnOp::txn(Txn::new().and_then(batch))).collect()
+}
