@@ -36,6 +36,9 @@ const LATENESS_SMOOTHING: u32 = 4;
 const WITNESSES: usize = 3;
 /// Enough for two TLS handshakes and a lost packet.
 const WITNESS_TIMEOUT: Duration = Duration::from_millis(400);
+/// For a node that has been slow within [`SLOWNESS_LINGERS`]. Its calls take seconds though it reaches its peers.
+const SLOW_WITNESS_TIMEOUT: Duration = Duration::from_secs(6);
+const SLOWNESS_LINGERS: Duration = Duration::from_secs(30);
 const WITNESS_INTERVAL: Duration = Duration::from_millis(200);
 const ROOM_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -60,6 +63,7 @@ pub(crate) enum HealthCondition {
 pub(crate) struct Health {
     conditions: watch::Sender<BTreeSet<HealthCondition>>,
     worse_off_since: Mutex<Option<Instant>>,
+    last_slow_at: Mutex<Option<Instant>>,
     roster: Arc<Roster>,
     dialer: Dialer,
     store: Gateways,
@@ -73,6 +77,7 @@ impl Health {
         Arc::new(Health {
             conditions: Default::default(),
             worse_off_since: Mutex::default(),
+            last_slow_at: Mutex::default(),
             roster,
             dialer,
             store,
@@ -242,9 +247,10 @@ impl Health {
     /// Late calls are still waited for, or a slow network would never see a handshake finished.
     async fn check_peers(&self) {
         let mut call = std::pin::pin!(self.is_called_back());
-        let is_called_back = match timeout(WITNESS_TIMEOUT, &mut call).await {
-            Ok(is_called_back) => is_called_back,
-            Err(_) => {
+        let is_called_back = tokio::select! {
+            biased;
+            is_called_back = &mut call => is_called_back,
+            () = witnesses_are_overdue(|| *self.last_slow_at.lock().unwrap()) => {
                 self.set(HealthCondition::NoPeers, true);
                 call.await
             }
@@ -315,7 +321,19 @@ impl Health {
             let latest = due.elapsed().min(LATENESS_MAX * (LATENESS_SMOOTHING - 1));
             lateness = (lateness * (LATENESS_SMOOTHING - 1) + latest) / LATENESS_SMOOTHING;
             self.set(HealthCondition::Slow, lateness > LATENESS_MAX);
+            if lateness > LATENESS_MAX {
+                *self.last_slow_at.lock().unwrap() = Some(Instant::now());
+            }
         }
+    }
+}
+
+/// Returns once a call to the peers that begins now is so late that the node takes itself for cut off. It would then
+/// give its jobs away, and nodes that are all short of CPU would do little else.
+async fn witnesses_are_overdue(last_slow_at: impl Fn() -> Option<Instant>) {
+    sleep(WITNESS_TIMEOUT).await;
+    if last_slow_at().is_some_and(|then| then.elapsed() < SLOWNESS_LINGERS) {
+        sleep(SLOW_WITNESS_TIMEOUT - WITNESS_TIMEOUT).await;
     }
 }
 
@@ -325,5 +343,23 @@ async fn watch_for_room(etcd: &Etcd) {
     while fullness.wait_for(|&is_full| is_full).await.is_ok() {
         sleep(ROOM_PROBE_INTERVAL).await;
         etcd.probe_for_room().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_node_that_has_not_lately_been_slow_takes_a_late_call_for_a_cut() {
+        let is_cut_off = async |last_slow_at| {
+            let late_call = Duration::from_secs(5);
+            timeout(late_call, witnesses_are_overdue(|| last_slow_at)).await.is_ok()
+        };
+        assert!(is_cut_off(None).await);
+        let then = Some(Instant::now());
+        assert!(!is_cut_off(then).await);
+        sleep(SLOWNESS_LINGERS).await;
+        assert!(is_cut_off(then).await);
     }
 }
