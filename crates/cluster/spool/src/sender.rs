@@ -161,14 +161,17 @@ impl Sender {
 
     /// Sends a leftover, and removes it. Gives `None` if its recorder had saved nothing.
     pub async fn send_all(mut self) -> Result<Option<SavedRecording>, Error> {
-        // This process has the lock that the recorder held.
+        let has_gone = self.spool.is_original().unwrap_or(self.standing == Standing::Found);
         let end = Idleness { over_by: Some(Big(unix_nanoseconds())), ..Idleness::default() };
         let save = self.spool.ledger().take_in_hand();
         let saved = match save {
             Some(save) => Some(self.send_or_mend(save, PartKind::Last).await?),
             None => None,
         };
-        if self.address.upload.is_some() && saved.as_ref().is_none_or(|it| it.is_unfinished()) {
+        if has_gone
+            && self.address.upload.is_some()
+            && saved.as_ref().is_none_or(|it| it.is_unfinished())
+        {
             self.report_end(end).await?;
         }
         self.spool.remove();

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
-    io,
+    io::{self, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{self, Path},
     sync::{Arc, MutexGuard},
@@ -19,8 +19,9 @@ use crate::{
     saves::{Intake, Purpose, Saves},
 };
 
-/// Only the kernel's lock on this file counts, so it ends with its process.
+/// Only the kernel's lock on this file counts, so it ends with its process. It begins with its own identity.
 const LOCK_NAME: &str = "lock";
+const IDENTITY_BYTES: usize = 32;
 /// This file is there until the first save, and again once the cluster has acknowledged the last. Without
 /// it, a spool that has no manifest has lost it.
 pub(crate) const EMPTY_NAME: &str = "nothing-to-send";
@@ -59,7 +60,9 @@ impl Spool {
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         let fill = || {
             // Until it has an address, nobody takes the folder for a leftover.
-            fs::write(path.join(LOCK_NAME), vec![0; SPARE_BYTES])?;
+            let mut lock = File::create(path.join(LOCK_NAME))?;
+            lock.write_all(&[identity_of(&lock)?.as_slice(), &vec![0; SPARE_BYTES]].concat())?;
+            lock.sync_all()?;
             File::create(path.join(EMPTY_NAME))?;
             let spool = Spool { retention, latest_event, ..Spool::lock(&path)? };
             spool.write_address(address)?;
@@ -154,6 +157,13 @@ impl Spool {
         self.lock.metadata().is_ok_and(|lock| lock.uid() == geteuid().as_raw())
     }
 
+    /// Whether this has the very lock that the recorder held, and not a copy, beside which the recorder may
+    /// go on. `None` for a spool of release 0.2.0.
+    pub(crate) fn is_original(&self) -> Option<bool> {
+        let noted = *fs::read(self.path().join(LOCK_NAME)).ok()?.first_chunk()?;
+        (noted != [0; IDENTITY_BYTES]).then(|| identity_of(&self.lock).is_ok_and(|it| it == noted))
+    }
+
     pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.saves.ledger()
     }
@@ -180,7 +190,7 @@ impl Spool {
 
     pub(crate) fn write_address(&self, address: &Address) -> io::Result<()> {
         let write = || address_file::write(self.path(), address);
-        write().or_else(|_| self.lock.set_len(0).and_then(|()| write()))
+        write().or_else(|_| self.lock.set_len(IDENTITY_BYTES as u64).and_then(|()| write()))
     }
 
     /// A spool that is half removed counts as empty.
@@ -194,6 +204,14 @@ impl Spool {
         }
         _ = fs::remove_dir_all(&self.saves.path);
     }
+}
+
+/// A copy has another, even if it has the same inode on another disk.
+fn identity_of(file: &File) -> io::Result<[u8; IDENTITY_BYTES]> {
+    let metadata = file.metadata()?;
+    let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let marks = [metadata.ino().into(), birth.unwrap_or_default().as_nanos()];
+    Ok(blake3::hash(marks.map(u128::to_le_bytes).as_flattened()).into())
 }
 
 fn read_manifest(file: &Path) -> Result<Option<Manifest>, Error> {

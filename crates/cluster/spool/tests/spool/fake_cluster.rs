@@ -13,7 +13,7 @@ use axum::{
     routing::{get, patch, post, put},
 };
 use bytes::Bytes;
-use contrail_api::{ApiError, ChunkOptions, ErrorCode, ManifestOptions};
+use contrail_api::{ApiError, ChunkOptions, ErrorCode, Idleness, ManifestOptions};
 use contrail_recording::{ChunkHash, Manifest, RecordingId};
 use contrail_settings::{ClientSettings, Secret};
 use contrail_spool::Login;
@@ -33,6 +33,8 @@ pub(crate) struct Store {
     pub(crate) uploads: usize,
     /// The parameters of each request that began one.
     pub(crate) beginnings: Vec<HashMap<String, String>>,
+    /// Whether it has been told that the run's recorder has gone.
+    pub(crate) is_over: bool,
     pub(crate) keys_kept_alive: Vec<Value>,
     pub(crate) no_room_for: HashSet<ChunkHash>,
     pub(crate) refuses_small_chunks: bool,
@@ -155,8 +157,9 @@ async fn begin(
     Ok(Json(json!({ "id": "upload", "received": [] })))
 }
 
-async fn heartbeat(State(cluster): State<FakeCluster>) -> Reply {
-    let store = cluster.admit()?;
+async fn heartbeat(State(cluster): State<FakeCluster>, Query(news): Query<Idleness>) -> Reply {
+    let mut store = cluster.admit()?;
+    store.is_over |= news.over_by.is_some();
     let keep_from = if store.is_full { u32::MAX } else { 0 };
     let retention = store
         .has_retention

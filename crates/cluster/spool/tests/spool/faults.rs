@@ -295,3 +295,16 @@ fn a_full_store_gets_a_key_from_a_run_that_cannot_move_its_start() {
     script.record(site.spool().store(), &Options::checkpoint_every(PER_MESSAGE), saving).unwrap();
     eventually(|| saved() > 1);
 }
+
+#[test]
+fn a_copy_of_a_spool_does_not_say_that_its_recorder_has_gone() {
+    let (mut site, elsewhere) = (Site::new(), tempfile::tempdir().unwrap());
+    let (store, copy) = (site.spool().store(), elsewhere.path().join("copy"));
+    Script::of([Message(9), Signal]).record(store, &rare_checkpoints(), saving(false)).unwrap();
+    let copying = std::process::Command::new("cp").arg("-a").args([&site.path, &copy]).status();
+    assert!(copying.unwrap().success());
+    site.runtime.block_on(send_leftover(&copy, &site.login)).unwrap().unwrap();
+    assert!(!site.cluster.store().is_over);
+    site.send_leftover().unwrap();
+    assert!(site.cluster.store().is_over);
+}
