@@ -202,3 +202,11 @@ def test_an_event_of_an_earlier_length_is_the_runs_own(serve: Serve) -> None:
     assert shop._about(own, None) == {"sinks": [{"events": (3, 3)}]}
     with pytest.raises(ValueError, match="the event is one of"):
         shop._about(foreign, None)
+
+
+def test_a_search_warns_that_it_reaches_past_what_is_saved(serve: Serve) -> None:
+    page: dict[str, Any] = {"events": [], "earlier_parts": [], "next": None, "unsaved_after": "7"}
+    listed = {"recordings": [claim("a", "shop", "ann")]}
+    node = serve(lambda path: (200, page if "/events" in path else listed))
+    with pytest.warns(UserWarning, match="shop is searched only as far as it has been saved"):
+        assert not list(contrail.Client([node], "token").recording("shop").search("key"))

@@ -3,7 +3,17 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { expect } from "@playwright/test";
-import { button, firstReply, message, PROGRAM, region, search, signIn, test } from "./harness";
+import {
+  button,
+  firstReply,
+  message,
+  PARCEL_BYTES,
+  PROGRAM,
+  region,
+  search,
+  signIn,
+  test,
+} from "./harness";
 
 test("a growing run shows all that is saved, after a reload and after a search", async ({
   page,
@@ -52,10 +62,13 @@ test("a growing run shows all that is saved, after a reload and after a search",
 
     await button(page, "What did the inputs touch?").click();
     await expect(page.getByText("This answer covers the run only up to")).toBeVisible();
+    await expect(page.getByText("all of an event is marked and counted")).toBeVisible();
     await save("fourth");
     await page.reload();
     await button(page, "Ask about all of it").click();
     await expect(region(page, "outputs")).toContainText("fourth");
+    await page.goto(`${cluster.urls[0]}/#/queries`);
+    await expect(page.getByRole("cell", { name: "growing", exact: true })).toHaveCount(2);
 
     await page.goto(`${cluster.urls[0]}/#/recordings/growing?event=input-0`);
     await button(page, "Where was it compared?").click();
@@ -81,6 +94,63 @@ test("a revoked token leads to the sign-in form, which says so", async ({ page, 
   await cluster.contrail("token", "revoke", `${line?.split(" ")[0]}`);
   await expect(page.getByLabel("Your token")).toBeVisible();
   await expect(page.getByRole("alert")).toContainText("revoked");
+  const second = await page.context().newPage();
+  await second.goto(page.url());
+  await expect(second.getByRole("alert")).toContainText("revoked");
+});
+
+test("a stored answer is shown as rows once its length has expired", async ({
+  page,
+  cluster,
+  echo,
+}) => {
+  const id = await cluster.contrail("upload", echo, "--name", "expiring");
+  await page.goto(`${cluster.urls[0]}/#/recordings/${id}?event=output-2`);
+  await signIn(page, cluster.token);
+  await button(page, /Where did this output come from/).click();
+  await expect(region(page, "inputs")).toContainText("parcel P0");
+  const json = { code: "length_expired", message: "the length has expired" };
+  await page.route(/v1\/(recordings\/|queries\/.*\/(page|picture))/, (route) =>
+    route.fulfill({ status: 410, json }),
+  );
+  await page.reload();
+  await expect(region(page, "Rows").getByRole("row")).toHaveCount(1 + PARCEL_BYTES);
+});
+
+test("an ID stays open though the newest length of its run begins later", async ({
+  page,
+  cluster,
+  echo,
+}) => {
+  const id = await cluster.contrail("upload", echo, "--name", "held");
+  const headers = { Authorization: `Bearer ${cluster.token}` };
+  const ask = () => page.request.get(`${cluster.urls[0]}/v1/recordings/${id}`, { headers });
+  const held = await (await firstReply(ask)).json();
+  held.facts.end = "cut_short";
+  const newest = {
+    ...held,
+    id: "0".repeat(64),
+    facts: { ...held.facts, kept_from: { instruction: "9" } },
+  };
+  await page.route(`**/v1/recordings/${id}`, (route) => route.fulfill({ json: held }));
+  await page.route(/v1\/recordings\?of=/, (route) =>
+    route.fulfill({ json: { recordings: [newest] } }),
+  );
+  await page.goto(`${cluster.urls[0]}/#/recordings/${id}?text=looked`);
+  await signIn(page, cluster.token);
+  await expect(region(page, "Events")).toContainText("looked up");
+  await expect(page.getByRole("link", { name: "Open its newest part" })).toBeVisible();
+});
+
+test("a view whose node has stopped answering says that it may be out of date", async ({
+  page,
+  cluster,
+}) => {
+  await page.goto(`${cluster.urls[0]}/#/cluster`);
+  await signIn(page, cluster.token);
+  await expect(region(page, "Nodes")).toBeVisible();
+  await page.route("**/v1/**", (route) => route.abort());
+  await expect(page.getByText("This may be out of date").first()).toBeVisible();
 });
 
 test("a removed reader cannot open an answer again", async ({ page, cluster, echo }) => {

@@ -112,7 +112,12 @@ test("three million results stream, page and narrow", async ({ page, cluster, ec
 
   const lane = region(page, "Picture").locator(".lane.output").first();
   await test.step("paging", async () => {
+    await page.evaluate(() => {
+      location.hash += `${location.hash.includes("?") ? "&" : "?"}path=0-0`;
+    });
+    await expect(region(page, "Path")).toBeVisible();
     await outputs.getByRole("link", { name: "Next outputs" }).click();
+    await expect(region(page, "Path")).toHaveCount(0);
     await expect(inputs.getByRole("article").first()).toContainText("parcel P25 ");
     await drag(lane, 0.998, 0.998);
     await expect(outputs.getByRole("article").first()).toContainText(/parcel P298\d\d /);

@@ -31,6 +31,8 @@ test("an input that touched no output is found where it was compared", async ({ 
   await expect(page.getByText("this clears no input")).toBeVisible();
   await button(page, "Where was it compared?").click();
   await expect(region(page, "Decisions")).toContainText("if (order->is_void) continue;");
+  await expect(page.getByText("Other inputs were not followed")).toBeVisible();
+  await expect(region(page, "Decisions")).not.toContainText("read alone");
 });
 
 test("a variable is traced by its name, and a wrong name is explained", async ({ page }) => {

@@ -57,6 +57,11 @@ test("a text is found in many recordings, and followed from one into another", a
   await button(page, "peer").click();
   await expect(region(page, "Groups")).toContainText("10.0.0.2:7000");
   await expect(region(page, "Groups")).toContainText("of relay-back");
+
+  const json = { code: "unknown_recording", message: "it has been deleted" };
+  await page.route("**/v1/recordings/*", (route) => route.fulfill({ status: 404, json }));
+  await page.reload();
+  await expect(page.getByText("relay-back (since deleted or expired)")).toBeVisible();
 });
 
 test("a bounded flow shows its bounds, and leads to the whole", async ({ page, cluster, url }) => {

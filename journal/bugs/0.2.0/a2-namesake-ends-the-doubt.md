@@ -18,3 +18,5 @@ A run that had saved nothing and whose spool is lost keeps flows incomplete unti
 **Tests.** `a_run_that_serves_on_beside_its_successor_stays_in_doubt_at_its_own_addresses`, `a_replaced_run_may_call_from_its_successors_host_unless_that_has_its_port`, and the restart in `live_flows.rs`.
 Two tests had asserted the bug, and were replaced: `a_silent_run_stays_in_doubt_until_a_later_one_has_its_name` by `a_silent_run_stays_in_doubt_until_it_is_known_to_be_over`,
 and `a_live_run_is_a_newcomer_until_it_saves_and_ends_when_a_later_run_has_its_name` by `a_live_run_is_a_newcomer_until_it_saves_and_ends_only_when_it_is_known_to_be_over`.
+
+**AF6.** The tester of this fix showed that a shared listener is no proof, since every host has `127.0.0.1`. It now counts only on the peer's own host.

@@ -11,3 +11,5 @@
 **Cost.** Until the last node is upgraded, a new node's flow can be read only through a new node.
 
 **Test.** `a_flow_is_stored_as_a_kind_that_earlier_nodes_do_not_know`.
+
+**The command's half.** It goes by the fates of a flow's parts. So an incomplete flow that has none which it knows gets an empty `unsaved` part. Every flow in `flows/tests/flows.rs` is checked for that.

@@ -6,6 +6,8 @@
 
 **Cause.** Each text was written for one case, and shown in others.
 
-**Fix.** The texts follow the question. Wide questions are disabled while Peer is filled, since a query cannot select by peer. A view that is retrying says that it may be out of date. **Open, of G5:** Path after *Next outputs*, IDs in the list of queries, reasons in a second tab, the count of links, and a leg whose recording was deleted.
+**Fix.** The texts follow the question. Wide questions are disabled while Peer is filled, since a query cannot select by peer. A view that is retrying says that it may be out of date.
+Of G5: *Next outputs* closes Path. The list of queries looks up the run of an earlier length. A refused token's reason is kept where every tab sees it. A flow marks a recording that is gone. The count of running queries says that it includes links.
 
-**Test.** In a browser, "a wide question is not asked as if it heeded a peer". The changed texts have none.
+**Tests.** In a browser: "a wide question is not asked as if it heeded a peer" (G3), "an input that touched no output is found where it was compared" (G2), "a growing run shows all that is saved" (G4),
+and "a view whose node has stopped answering says that it may be out of date" (G9). G5 has steps in `changes.spec.ts`, `cluster.spec.ts` and `services.spec.ts`. The count's new words have none.

@@ -15,3 +15,12 @@ Requests with different values and no reply between them give their replies the 
 **Cost,** not timed. Such a search decodes each block's index twice, and matches up to twice for each event. Filters have a new version, and are made again by the next search.
 
 **Tests.** `a_text_in_any_case_is_found_though_two_events_split_it`, `an_expression_does_not_join_whole_messages`, and those in `views/src/fields.rs`, of which `a_reply_that_a_later_request_overtakes_names_its_own_customer` is expected to fail.
+
+**AF1 to AF4.** The tester of this fix found these, and all but the last are mended, with cases in the same tests:
+
+- Any second match in a request renamed its reply, as in `ann or box1`. Now only one on a later line that begins alike counts, and `--within` takes each alternative. Requests on one line count as one, as they did before.
+- A read that completed a split match lost its other matches.
+- Where a scan began, the look back passed the ends of lines. And `.*` joined messages that end with no newline, so such an expression stays within one event again.
+- A split match could go on for only 260 bytes.
+- `\x22` made an expression count bytes. Now only `\x00` and escapes beyond ASCII do.
+- `--whole-word 'card 7'` is not found in the events `foo`, `card` and ` 7`. That is meant: the stream has `foocard`, and a program that reads single bytes would otherwise have a boundary everywhere. The guide had said too much.

@@ -8,4 +8,4 @@
 
 **Fix.** It has `Connection: close`.
 
-**Test.** None.
+**Test.** The step `a_refusal_over_http_1_says_that_its_connection_closes` in `upgrades.rs`.

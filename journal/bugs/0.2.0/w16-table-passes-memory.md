@@ -8,4 +8,4 @@
 
 **Fix.** At most 4,096 are.
 
-**Test.** None.
+**Test.** `memory_bounds_a_table_with_the_texts_of_long_binary_events`.

@@ -8,4 +8,4 @@
 
 **Fix.** If a second connection in a row breaks while bytes are arriving, the stream goes on over a connection with a long timeout. Races and the limit of silence still find a frozen node. A first try asked the error whether it was a timeout, which the body of a response is not told.
 
-**Test.** None.
+**Test.** `an_answer_and_a_search_end_over_a_thin_link`.

@@ -20,6 +20,7 @@ from contrail.search import (
     recording_parameters,
     search_parameters,
     time_parameters,
+    warn_if_unsaved,
 )
 from contrail.transport import ContrailError, Transport
 from contrail.values import Event, KeptFrom, Side
@@ -126,9 +127,8 @@ def _whole(pages: Iterator[dict[str, Any]]) -> Iterator[dict[str, Any]]:
         has_searched |= page["recording"] is not None
         if start := KeptFrom.in_json(page["recording"] or {}):
             warnings.warn(f"{page['recording']['name']}: {start}", stacklevel=2)
-        if "unsaved_after" in page and not page["failure"]:
-            name = page["recording"]["name"]
-            warnings.warn(f"{name} is searched only as far as it has been saved.", stacklevel=2)
+        if page["recording"] and not page["failure"]:
+            warn_if_unsaved(page["recording"]["name"], page)
         if page["failure"]:
             failures.append(f"\n  {page['recording']['name']}: {page['failure']['message']}")
             code = code or page["failure"]["code"]

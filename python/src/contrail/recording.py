@@ -21,6 +21,7 @@ from contrail.search import (
     recording_parameters,
     search_parameters,
     time_parameters,
+    warn_if_unsaved,
 )
 from contrail.transport import Transport
 from contrail.values import Event, Explanation, Grain, KeptFrom, Policy, Query, Side, Term
@@ -65,7 +66,8 @@ class Recording:
         }
         if self.kept_from:
             warnings.warn(f"{self.name}: {self.kept_from}", stacklevel=2)
-        return self._events(params)
+        pages = pages_of(self._transport, f"{self._path}/events", params)
+        return events_of_pages(warn_if_unsaved(self.name, page) for page in pages)
 
     def event(self, side: Side, number: int) -> Event:
         """The event, with all of its bytes."""

@@ -1,5 +1,6 @@
 """What a search of events can ask for, and its pages."""
 
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Any, TypedDict
@@ -73,3 +74,10 @@ def _nanoseconds(moment: datetime) -> int:
     span = moment.replace(tzinfo=moment.tzinfo or UTC) - datetime(1970, 1, 1, tzinfo=UTC)
     # The times in a table are pandas's kind of datetime, which is finer.
     return span // timedelta(microseconds=1) * 1000 + int(getattr(moment, "nanosecond", 0))
+
+
+def warn_if_unsaved(name: str, page: dict[str, Any]) -> dict[str, Any]:
+    """Returns `page`, which is one of a search of the run `name`."""
+    if "unsaved_after" in page:
+        warnings.warn(f"{name} is searched only as far as it has been saved.", stacklevel=3)
+    return page

@@ -27,7 +27,7 @@ export function Column({ side, recording, page, lit, controls }: Props) {
     ? [settings.source, page.next_source]
     : [settings.sink ?? settings.reaching, page.next_sink];
   const from = (first: string) =>
-    amended(isInput ? { source: first } : { sink: first, source: "", reaching: "" });
+    amended(isInput ? { source: first } : { sink: first, source: "", reaching: "", path: "" });
   const isPaged = !!(settings.sink || settings.reaching || page.next_sink);
   return (
     <section className="panel column" aria-label={`${side}s`}>

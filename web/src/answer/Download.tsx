@@ -1,6 +1,7 @@
 import { useMutation } from "@tanstack/react-query";
 import { useEffect, useRef, useState } from "react";
 import { IS_LOCAL, type QueryStatus } from "../api/client";
+import { useIsGone } from "../api/recordings";
 import { Notice, Problem, Working } from "../parts/Notice";
 import { csv, parquet, TooLarge, tableOf } from "./table";
 
@@ -17,7 +18,9 @@ export function saveFile(file: Blob, name: string) {
 }
 
 export function Download({ status }: { status: QueryStatus }) {
-  const [withEvents, setWithEvents] = useState(true);
+  const [wantsEvents, setWithEvents] = useState(true);
+  const hasEvents = !useIsGone(status.recording);
+  const withEvents = wantsEvents && hasEvents;
   const [percent, onProgress] = useState(0);
   const making = useRef<AbortController>(undefined);
   useEffect(() => () => making.current?.abort(), []);
@@ -49,7 +52,12 @@ export function Download({ status }: { status: QueryStatus }) {
           </button>
         ))}
         <label>
-          <input type="checkbox" checked={withEvents} onChange={() => setWithEvents(!withEvents)} />{" "}
+          <input
+            type="checkbox"
+            disabled={!hasEvents}
+            checked={withEvents}
+            onChange={() => setWithEvents(!withEvents)}
+          />{" "}
           with each event's time, channel and text
         </label>
         {save.isPending && (

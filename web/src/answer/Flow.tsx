@@ -4,6 +4,7 @@ import { useQuery } from "@tanstack/react-query";
 import { adjust, link, useAddress } from "../address";
 import { api, body, type QueryStatus } from "../api/client";
 import { isEverything, type Question, questionOf } from "../api/question";
+import { useIsGone } from "../api/recordings";
 import { Choice } from "../parts/Choice";
 import { Awaiting, Notice } from "../parts/Notice";
 import { Sift } from "./Sift";
@@ -69,7 +70,7 @@ export function Flow({ status }: { status: QueryStatus }) {
           {entered.map(({ id, name, unfinished, kept_from }, index) => (
             <span key={id}>
               {index > 0 && ", "}
-              <a href={link(`/recordings/${id}`)}>{name}</a>
+              <RecordingLink id={id} name={name} />
               {unfinished && " (as far as it had been saved)"}
               {kept_from && " (its start has expired)"}
             </span>
@@ -86,3 +87,10 @@ export function Flow({ status }: { status: QueryStatus }) {
     </>
   );
 }
+
+const RecordingLink = ({ id, name }: { id: string; name: string }) =>
+  useIsGone(id) ? (
+    `${name} (since deleted or expired)`
+  ) : (
+    <a href={link(`/recordings/${id}`)}>{name}</a>
+  );

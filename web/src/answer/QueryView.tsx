@@ -3,7 +3,7 @@ import { type ReactNode, useEffect, useMemo, useState } from "react";
 import { adjust, link, useAddress, whole } from "../address";
 import { api, body, IS_LOCAL, type QueryStatus } from "../api/client";
 import { onlyEvent, type Question, questionOf, sentence } from "../api/question";
-import { mayGrow, useNewestLength, useRecording } from "../api/recordings";
+import { mayGrow, useIsGone, useNewestLength, useRecording } from "../api/recordings";
 import { State, secondsTaken } from "../lists/QueryTable";
 import { useAsk } from "../parts/Asking";
 import { Choice, PolicyChoice } from "../parts/Choice";
@@ -13,6 +13,7 @@ import { RunClock, useClock } from "../parts/time";
 import { sideIn } from "../recording/filter";
 import { clockOf, counted, duration, size, wallClock } from "../words";
 import { Answer } from "./Answer";
+import { BareRows } from "./BareRows";
 import { Decisions } from "./Decisions";
 import { Details } from "./Details";
 import { Download } from "./Download";
@@ -286,7 +287,9 @@ function Outcome({ status }: { status: QueryStatus }) {
 
 function Rows({ status }: { status: QueryStatus }) {
   const [question, { list }] = [questionOf(status), useAddress().settings];
+  const isGone = useIsGone(status.recording);
   if (status.answer?.rows === "0") return <Empty status={status} />;
+  if (status.answer && isGone) return <BareRows status={status} />;
   if (question.sinks) return <OfOutputs status={status} />;
   if (!status.answer) return null;
   return isByLine(question) && !list ? (

@@ -32,7 +32,7 @@ type Row = [sink: bigint, runs: [first: bigint, last: bigint][]];
 type Making = { signal: AbortSignal; onProgress: (percent: number) => void };
 
 /** Whether the answer's summary alone shows it. Every row makes a record, at least. */
-const isSurelyTooLarge = ({ answer }: QueryStatus) =>
+export const isSurelyTooLarge = ({ answer }: QueryStatus) =>
   Number(answer?.bytes) > ANSWER_BYTES_MAX || Number(answer?.rows) > RECORDS_MAX;
 
 export async function tableOf(
@@ -94,7 +94,7 @@ function parsed(lines: string[], isOnePerSource: boolean): Row[] {
   });
 }
 
-async function linesOf(id: string, signal: AbortSignal): Promise<string[]> {
+export async function linesOf(id: string, signal: AbortSignal): Promise<string[]> {
   const params = { path: { id }, query: { format: "canonical" as const } };
   const text = await body(api.GET("/v1/queries/{id}/results", { params, signal, parseAs: "text" }));
   const lines = text.trimEnd().split("\n");

@@ -2,30 +2,44 @@
 
 import { useQuery } from "@tanstack/react-query";
 import { useRef } from "react";
-import { api, body, type Recording } from "./client";
+import { api, body, failureOf, type Recording } from "./client";
 
 const describe = (id: string) => body(api.GET("/v1/recordings/{id}", { params: { path: { id } } }));
 
 export const mayGrow = ({ facts }: Recording) => facts.end === "cut_short";
 
+/** `earlier` is the length whose ID was given, if that has a past which the newest has dropped. */
+type Newest = Recording & { earlier?: Recording };
+
 /** Several runs may share an ID, and a name passes from run to run. Only a claim is always one run. */
-async function newestLength(id: string, claim?: string): Promise<Recording> {
+async function newestLength(id: string, claim?: string): Promise<Newest> {
   const named = claim ? undefined : await describe(id);
   if (named && !mayGrow(named)) return named;
   const list = await body(api.GET("/v1/recordings", { params: { query: { of: named?.name } } }));
   const newest = list.recordings.find((one) => one.claim === (claim || named?.claim)) ?? named;
   if (!newest) throw { code: "unknown_recording", message: "that run is not among yours to read" };
-  return { ...newest, ...newest.fresh };
+  const length = { ...newest, ...newest.fresh };
+  const hasMoved = named?.facts.kept_from?.instruction !== length.facts.kept_from?.instruction;
+  return { ...length, earlier: hasMoved && named?.id.startsWith(id) ? named : undefined };
 }
 
 export const useRecording = (id: string) =>
   useQuery({ queryKey: ["recording", id], queryFn: () => describe(id) });
 
+/** Whether the length has expired, or its recording has been deleted. */
+export function useIsGone(id: string): boolean {
+  const { error } = useRecording(id);
+  return !!error && ["length_expired", "unknown_recording"].includes(failureOf(error).code);
+}
+
 /** All that is saved of the run, as of when the view was opened or last refreshed. */
 export function useNewestLength(id: string, claim?: string) {
-  const opened = useRef<Recording>(undefined);
+  const opened = useRef<Newest>(undefined);
   const queryFn = async () => {
-    opened.current = await newestLength(id, claim ?? opened.current?.claim);
+    opened.current = await newestLength(
+      id,
+      claim ?? (opened.current?.earlier ? undefined : opened.current?.claim),
+    );
     return opened.current;
   };
   return useQuery({ queryKey: ["newest length", id, claim], queryFn, gcTime: 0 });

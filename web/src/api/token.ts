@@ -4,13 +4,13 @@
 import { useSyncExternalStore } from "react";
 
 const KEY = "contrail-token";
+const REFUSAL_KEY = "contrail-refusal";
 
 export const token = () => localStorage.getItem(KEY);
 
-let refusal: string | undefined;
-
 export function setToken(secret: string | null, reason?: string) {
-  refusal = reason;
+  if (reason) localStorage.setItem(REFUSAL_KEY, reason);
+  else localStorage.removeItem(REFUSAL_KEY);
   if (secret === null) localStorage.removeItem(KEY);
   else localStorage.setItem(KEY, secret);
   // The browser tells only the other tabs.
@@ -24,5 +24,6 @@ function subscribe(notify: () => void) {
 
 export const useToken = () => useSyncExternalStore(subscribe, token);
 
-/** What the server said of the token that this tab had, if it refused that or has yet to end it. */
-export const useTokenRefusal = () => useSyncExternalStore(subscribe, () => refusal);
+/** What the server said of the token that the page had, if it refused that or has yet to end it. */
+export const useTokenRefusal = () =>
+  useSyncExternalStore(subscribe, () => localStorage.getItem(REFUSAL_KEY));

@@ -83,7 +83,7 @@ function Totals({
     Nodes: digits(nodes.length) + (gone.length ? `, and ${digits(gone.length)} gone` : ""),
     Cores: digits(nodes.reduce((sum, node) => sum + node.cores, 0)),
     Memory: size(nodes.reduce((sum, node) => sum + Number(node.memory_bytes), 0)),
-    "Queries running": digits(running_queries),
+    "Queries and links running": digits(running_queries),
   };
   return (
     <dl className="totals">

@@ -3,6 +3,7 @@ import { amended, go, link, useAddress } from "../address";
 import { askedIn, boundsOf } from "../answer/Flow";
 import { api, body, type QueryStatus } from "../api/client";
 import { questionOf, sentence } from "../api/question";
+import { useRecording } from "../api/recordings";
 import { Choice } from "../parts/Choice";
 import { Awaiting, Notice } from "../parts/Notice";
 import { clockOf, digits, duration, wallClock } from "../words";
@@ -98,7 +99,9 @@ function Rows({ queries }: { queries: QueryStatus[] }) {
               </a>
             </td>
             <td>{questionOf(status).policy}</td>
-            <td>{recordings.get(status.recording)?.name || status.recording.slice(0, 12)}</td>
+            <td>
+              {recordings.get(status.recording)?.name || <NameOfLength id={status.recording} />}
+            </td>
             <td>
               <a href={amended({ user: status.user, after: "" })}>{status.user}</a>
             </td>
@@ -117,3 +120,6 @@ function Rows({ queries }: { queries: QueryStatus[] }) {
     </table>
   );
 }
+
+/** The list of recordings has only the newest lengths of a growing run. */
+const NameOfLength = ({ id }: { id: string }) => useRecording(id).data?.name || id.slice(0, 12);

@@ -1,6 +1,6 @@
 import { useInfiniteQuery } from "@tanstack/react-query";
 import { useEffect, useMemo } from "react";
-import { useAddress } from "../address";
+import { link, useAddress } from "../address";
 import { api, body, type Excerpt, IS_LOCAL, type Recording } from "../api/client";
 import { mayGrow, useNewestLength } from "../api/recordings";
 import { keyOf } from "../bytes/selection";
@@ -54,7 +54,8 @@ export type Search = ReturnType<typeof useSearch>;
 
 export function RecordingView({ id }: { id: string }) {
   const request = useNewestLength(id, useAddress().settings.claim);
-  const recording = request.data;
+  const earlier = request.data?.earlier;
+  const recording = earlier ?? request.data;
   const clock = useMemo(() => clockOf(recording), [recording]);
   if (!recording) {
     return (
@@ -64,17 +65,19 @@ export function RecordingView({ id }: { id: string }) {
     );
   }
   const refresh = async () =>
-    (mayGrow(recording) && (await request.refetch({ throwOnError: true })).data) || recording;
+    (mayGrow(recording) && !earlier && (await request.refetch({ throwOnError: true })).data) ||
+    recording;
   return (
     <RunClock value={clock}>
       <SearchFields recording={recording} refresh={refresh}>
-        <Opened recording={recording} />
+        <Opened recording={recording} later={earlier && request.data} />
       </SearchFields>
     </RunClock>
   );
 }
 
-function Opened({ recording }: { recording: Recording }) {
+/** `later` is the newest length of the run, unless that is the one shown. */
+function Opened({ recording, later }: { recording: Recording; later?: Recording }) {
   const { id, name, facts, first_time, last_time } = recording;
   const [{ settings }, clock, search] = [useAddress(), useClock(), useSearch(id)];
   const times = timesOf({ from: first_time ?? "0", to: last_time ?? "0" });
@@ -91,7 +94,7 @@ function Opened({ recording }: { recording: Recording }) {
           {facts.end === "fault" && " · ended in a fault"}
         </p>
       </div>
-      {mayGrow(recording) && <Unfinished until={clock.moment(times.to)} />}
+      {mayGrow(recording) && <Unfinished until={clock.moment(times.to)} later={later} />}
       <Expired keptFrom={facts.kept_from} />
       <Graphs key={id} id={id} />
       <Timeline id={id} all={times} search={search} chosen={chosen} />
@@ -104,11 +107,17 @@ function Opened({ recording }: { recording: Recording }) {
   );
 }
 
-const Unfinished = ({ until }: { until: string }) => (
+const Unfinished = ({ until, later }: { until: string; later?: Recording }) => (
   <p role="note">
     <strong>This run is still being recorded, or was cut short.</strong> It is shown up to {until}.{" "}
-    {IS_LOCAL
-      ? "Start contrail ui again to see what has been saved since."
-      : "Each search takes in what has been saved since."}
+    {later ? (
+      <a href={link(`/recordings/${later.id}`, { claim: later.claim })}>
+        Open its newest part, which begins later
+      </a>
+    ) : IS_LOCAL ? (
+      "Start contrail ui again to see what has been saved since."
+    ) : (
+      "Each search takes in what has been saved since."
+    )}
   </p>
 );

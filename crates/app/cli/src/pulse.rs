@@ -79,6 +79,7 @@ pub(crate) fn lifetime(folder: &Path, length: InstructionCount) -> Lifetime {
         began: Some(beat.began),
         idle_until: (beat.latest_event < length.0).then_some(beat.time),
         over_by: is_over.then_some(beat.time.saturating_add(LAST_BEAT_NANOSECONDS)),
+        replaced_at: None,
     }
 }
 

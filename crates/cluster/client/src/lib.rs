@@ -5,6 +5,7 @@
 //! whenever it is silent, so that a request may take long without being given up.
 
 mod connections;
+mod downloads;
 mod failover;
 mod frames;
 mod lanes;

@@ -20,6 +20,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use reqwest::{RequestBuilder, Response};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::downloads::Downloads;
 use crate::{Client, Error, Method, Node, for_each_chunk};
 
 /// How many chunks travel at once, each to or from a node of its own if there are enough.
@@ -45,6 +46,7 @@ pub type TransferProgress<'a> = &'a (dyn Fn(u64, u64) + Sync);
 struct Remote {
     lanes: Vec<Client>,
     turn: AtomicUsize,
+    downloads: Downloads,
     role: Role,
     /// Lasts as long as a recorder may write.
     heartbeat: Option<AbortOnDropHandle<()>>,
@@ -394,7 +396,13 @@ impl Destination {
 impl Remote {
     fn new(client: &Client, role: Role, heartbeat: Option<AbortOnDropHandle<()>>) -> Remote {
         let lanes = (0..LANES).map(|lane| client.spread(lane)).collect();
-        Remote { lanes, turn: AtomicUsize::new(0), role, heartbeat }
+        Remote {
+            lanes,
+            turn: AtomicUsize::new(0),
+            downloads: Downloads::default(),
+            role,
+            heartbeat,
+        }
     }
 
     fn lane(&self) -> &Client {
@@ -465,8 +473,7 @@ impl WholeObjects for Remote {
             }
         };
         let route = format!("/v1/recordings/{id}/{path}");
-        let bytes = self.lane().exchange(|node| node.bulk(Method::GET, &route), Response::bytes);
-        bytes.await.map_err(|error| match error.code() {
+        self.downloads.read(self.lane(), &route).await.map_err(|error| match error.code() {
             Some(ErrorCode::UnknownRecording) => {
                 not_found(contrail_recording::Error::Deleted.into())
             }

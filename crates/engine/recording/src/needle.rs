@@ -147,7 +147,7 @@ impl Needle {
     pub fn reach(&self) -> usize {
         match self {
             Needle::Text(text) => text.len().saturating_sub(1),
-            Needle::Expression(expression) if expression.is_anchored => 0,
+            Needle::Expression(expression) if expression.is_within_event => 0,
             Needle::Expression(_) => EXPRESSION_REACH,
             Needle::Words(words) => words.reach,
         }

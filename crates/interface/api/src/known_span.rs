@@ -43,6 +43,8 @@ pub struct Lifetime {
     pub idle_until: Option<u64>,
     /// By this time, its service had stopped.
     pub over_by: Option<u64>,
+    /// When a later run took its name, if nothing has been heard from it since.
+    pub replaced_at: Option<u64>,
 }
 
 /// What a recording lacks of the time that was asked about.
@@ -76,10 +78,7 @@ impl KnownSpan {
         let events = claim.first_time.zip(claim.last_time);
         let events = events.map(|(Big(first), Big(last))| Range { first, last });
         let lacks = [claim.facts.kept_from.is_some(), claim.is_unfinished()];
-        let span = KnownSpan::new(events, lacks, claim.lifetime(all));
-        let last = claim.known_end().unwrap_or(u64::MAX);
-        let replaced_at = span.unsaved.map(|times| times.last).filter(|&time| time < last);
-        KnownSpan { replaced: replaced_at.map(|first| Range { first, last }), ..span }
+        KnownSpan::new(events, lacks, claim.lifetime(all))
     }
 
     /// For a run of these `times` that has saved nothing.
@@ -120,21 +119,25 @@ impl KnownSpan {
     fn new(
         events: Option<Range>,
         [lacks_start, lacks_end]: [bool; 2],
-        Lifetime { began, idle_until, over_by }: Lifetime,
+        Lifetime { began, idle_until, over_by, replaced_at }: Lifetime,
     ) -> KnownSpan {
         let saved_until = events.map(|it| it.last).max(idle_until).or(began).unwrap_or_default();
         let kept_from = events.map_or(saved_until, |it| it.first);
         // An upload that began later is a copy, which does not tell when its run began.
         let began = began.filter(|&time| time <= kept_from).unwrap_or_default();
+        // A run that was heard from later was not over.
         let over_by = over_by.filter(|&time| time > saved_until).unwrap_or(u64::MAX);
+        let replaced_at =
+            replaced_at.filter(|&time| lacks_end && saved_until < time && time < over_by);
         KnownSpan {
             events: events.unwrap_or(Range::only(0)),
             expired: lacks_start.then_some(Range {
                 first: began.saturating_sub(LATE_START_NANOSECONDS_MAX),
                 last: kept_from,
             }),
-            unsaved: lacks_end.then_some(Range { first: saved_until, last: over_by }),
-            replaced: None,
+            unsaved: lacks_end
+                .then_some(Range { first: saved_until, last: replaced_at.unwrap_or(over_by) }),
+            replaced: replaced_at.map(|first| Range { first, last: over_by }),
         }
     }
 }
@@ -146,28 +149,19 @@ impl SavedRecording {
         newest.map(|claim| claim.lifetime(all)).unwrap_or_default()
     }
 
-    /// It ends when a later run takes the name, at the latest. [`KnownSpan::replaced`] has the rest.
     fn lifetime(&self, all: &[SavedRecording]) -> Lifetime {
         let start = |other: &SavedRecording| match (other.facts.kept_from, other.first_time) {
             (None, Some(Big(first))) => first,
             _ => other.started(),
         };
         let namesakes = all.iter().filter(|it| self.is_unfinished() && it.is_namesake_of(self));
-        let later_starts = namesakes.map(start).filter(|&start| Some(start) > self.heard_at());
+        let heard_at = [self.saved_until, self.last_time].iter().flatten().map(|it| it.0).max();
         Lifetime {
             began: Some(self.started()),
             idle_until: self.saved_until.map(|time| time.0),
-            over_by: later_starts.chain(self.known_end()).min(),
+            over_by: self.over_by.map(|time| time.0),
+            replaced_at: namesakes.map(start).filter(|&start| Some(start) > heard_at).min(),
         }
-    }
-
-    fn heard_at(&self) -> Option<u64> {
-        [self.saved_until, self.last_time].iter().flatten().map(|it| it.0).max()
-    }
-
-    /// A run that was heard from later was not over, and somebody had sent a copy of its spool.
-    fn known_end(&self) -> Option<u64> {
-        self.over_by.map(|time| time.0).filter(|&time| Some(time) > self.heard_at())
     }
 }
 

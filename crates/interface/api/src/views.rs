@@ -105,6 +105,9 @@ pub struct EventPage {
     /// Present if the run's start has expired. Nothing before that is covered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_from: Option<crate::KeptFrom>,
+    /// On the last page of a search that reaches past this time: the run's later events are not in this recording.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsaved_after: Option<Big>,
     /// If several events of a channel split the text, this has the one in which it ends.
     pub events: Vec<Excerpt>,
     /// The other events that hold a part of such a text. They may be on an earlier page too.

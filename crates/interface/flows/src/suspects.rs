@@ -106,12 +106,16 @@ impl<'a, S: Site> Suspects<'a, S> {
         Ok(own.may_include(peer.ip()) || (dialled && has_port()))
     }
 
-    /// Whether a later run listened where the replaced one had, by the time of `end`. Two cannot at once.
+    /// Whether a later run listened where the replaced one had, on the host of the peer of `end`, and by its
+    /// time. Two cannot at once. Every host has the loopback addresses, so there only `end`'s own service counts.
     fn has_lost_a_listener(&mut self, replaced: usize, end: End) -> Result<bool, S::Error> {
-        let (scope, own) = (self.scope, self.addresses.usual(replaced)?.listeners().clone());
+        let (scope, host) = (self.scope, end.connection.peer.ip());
+        let mut own = self.addresses.usual(replaced)?.listeners().clone();
+        own.retain(|it| it.ip() == host || (it.ip().is_loopback() && host.is_loopback()));
         let between = Range { first: scope.services[replaced].times.last, last: end.opened() };
         for (other, service) in scope.services.iter().enumerate() {
             if other != replaced
+                && (other == end.service || !host.is_loopback())
                 && between.contains(service.times.first)
                 && !self.addresses.usual(other)?.listeners().is_disjoint(&own)
             {

@@ -105,6 +105,12 @@ impl Recorded {
         let stored = Vec::from_iter(blocks.iter().flat_map(|it| it.bytes().to_vec()));
         let (stored_flow, stored_outline) = Flow::from_blocks(&scope, &stored).unwrap();
         assert_eq!(stored_flow, flow);
+        // That is how the commands of 0.2.0 tell.
+        let bounds = [Fate::NotFollowed, Fate::Unsaved, Fate::Expired];
+        assert_ne!(
+            flow.parts_for_api().iter().any(|it| bounds.contains(&it.fate)),
+            flow.is_complete()
+        );
         assert_eq!(serde_json::json!(stored_outline), serde_json::json!(outline));
         flow
     }
@@ -555,10 +561,13 @@ fn a_paired_connection_with_the_same_bytes_is_not_taken_for_a_translated_one() {
 #[test]
 fn a_replaced_run_may_call_from_its_successors_host_unless_that_has_its_port() {
     for (port, fate) in [(7001, Fate::Unsaved), (7000, Fate::Unrecorded)] {
+        let on_any_host = "127.0.0.1:9000".parse().unwrap();
         let (mut system, stranger) = (System::with_services(3), "192.0.2.9:4001".parse().unwrap());
+        system.open(1, "open", stranger, on_any_host);
         system.open(1, "open", stranger, ([10, 0, 0, 2], 7000).into());
         let (saved, replaced_at) = (system.guests().remove(1), system.now() + 1);
         system.wait(60);
+        system.open(2, "open", stranger, on_any_host);
         system.open(2, "open", stranger, ([10, 0, 0, 2], port).into());
         system.accept(0, "192.0.2.9:4000");
         system.wait(5 * 3600);

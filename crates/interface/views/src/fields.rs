@@ -19,6 +19,7 @@ use crate::Hits;
 const SIDES: [Side; 2] = [Side::Inputs, Side::Outputs];
 /// A longer value is cut, and then ends with `...`.
 const VALUE_BYTES_MAX: usize = 200;
+pub(crate) const BETWEEN_ALTERNATIVES: &str = " or ";
 /// Any further ones are shown as `...`.
 const ALTERNATIVES_MAX: usize = 4;
 /// For the values of all channels that have events still to come.
@@ -105,15 +106,23 @@ impl Fields {
                 self.channels.entry(reply?.channel).and_modify(|it| it.are_unanswered = false);
             }
             let Some(latest) = self.channels.get_mut(&matching.channel) else { continue };
-            let mut joined = Vec::new();
+            let (mut joined, mut rest) = (Vec::new(), 0);
             for TextPart { event, offsets: Range { first, last } } in split {
                 joined.extend(
                     bytes.read(Position(event.position.0 + first), (last - first + 1) as u32)?,
                 );
+                rest = last as usize;
             }
-            let bytes = if joined.is_empty() { bytes.of(&matching)? } else { &joined };
+            let mut own = bytes.of(&matching)?;
+            if !joined.is_empty() {
+                own = memchr::memchr(b'\n', &own[rest..]).map_or(&[], |end| &own[rest + end + 1..]);
+            }
+            let texts = [&joined[..], own].into_iter().filter(|text| !text.is_empty());
             self.held_bytes -= latest.bytes();
-            latest.take(self.expression.values_in(bytes), SIDES[place] != self.side);
+            latest.take(
+                texts.flat_map(|text| values_of_requests(&self.expression, text)),
+                SIDES[place] != self.side,
+            );
             self.held_bytes += latest.bytes();
             if self.held_bytes > HELD_BYTES_MAX {
                 let what = "field, on all channels together,";
@@ -154,12 +163,33 @@ impl Latest {
             Vec::from_iter(self.values.iter().take(ALTERNATIVES_MAX).map(String::as_str));
         names.sort_unstable();
         names.extend((self.values.len() > ALTERNATIVES_MAX).then_some("..."));
-        (!names.is_empty()).then(|| names.join(" or "))
+        (!names.is_empty()).then(|| names.join(BETWEEN_ALTERNATIVES))
     }
 
     fn bytes(&self) -> usize {
         self.values.iter().map(String::len).sum()
     }
+}
+
+/// The first value, and any whose line begins as that one's does, but for its numbers. Such a line is taken
+/// to be of another request. Any other match is just a further part of one.
+fn values_of_requests<'a>(
+    expression: &'a Expression,
+    text: &'a [u8],
+) -> impl Iterator<Item = &'a [u8]> {
+    let (mut first_label, mut passed) = (None, 0);
+    expression.values_in(text).filter_map(move |value| {
+        let skipped = &text[std::mem::replace(&mut passed, value.start)..value.start];
+        let line_start = memchr::memrchr(b'\n', skipped).map(|end| end + 1);
+        let label = Vec::from_iter(
+            skipped[line_start.unwrap_or(0)..].iter().copied().filter(|it| !it.is_ascii_digit()),
+        );
+        let counts = first_label
+            .as_ref()
+            .is_none_or(|first| line_start.is_some() && !label.is_empty() && *first == label);
+        first_label.get_or_insert(label);
+        counts.then(|| &text[value])
+    })
 }
 
 fn printable(value: &[u8]) -> String {
@@ -216,7 +246,9 @@ mod tests {
 
     #[test]
     fn a_reply_to_one_of_several_requests_names_all_their_customers() {
-        assert_eq!(customers(&["to=bob;to=ann;", "ok", "ok"]), ["ann or bob"; 2]);
+        assert_eq!(customers(&["1 to=bob\n2 to=ann\n", "ok", "ok"]), ["ann or bob"; 2]);
+        assert_eq!(customers(&["to", "=bob\nto=ann\n", "ok"]), ["ann or bob"]);
+        assert_eq!(customers(&["to=ann to=box\ncopy_to=bob\n", "ok"]), ["ann"]);
         let texts = ["to=ann;", "to=bob;", "ok", "ok", "to=eve;", "ok"];
         assert_eq!(customers(&texts), ["ann or bob", "ann or bob", "eve"]);
     }

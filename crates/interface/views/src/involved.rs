@@ -352,7 +352,11 @@ impl Sifting {
     }
 
     pub(crate) fn is_within(&self, group: &str) -> bool {
-        self.within.as_ref().is_none_or(|wanted| wanted == group)
+        let alternatives =
+            || group.split(crate::fields::BETWEEN_ALTERNATIVES).filter(|_| self.field.is_some());
+        self.within
+            .as_ref()
+            .is_none_or(|wanted| wanted == group || alternatives().any(|it| it == wanted))
     }
 
     fn keep_the_first(&self, events: &mut Vec<Marked>, count: usize) {

@@ -16,7 +16,7 @@ use crate::excerpt::{self, ExcerptReader};
 const EVENTS_PER_PAGE: usize = 100;
 /// How much of each side's log one page searches, give or take a block of the index. The first is
 /// short, so that early matches come at once. Each begins with some round trips to the store, so
-/// the others are long.
+/// the others are long, but not for an expression, which may be a thousand times slower than a text.
 const FIRST_SEARCHED_BYTES_MAX: u64 = 64 << 20;
 const SEARCHED_BYTES_MAX: u64 = 2 << 30;
 
@@ -31,7 +31,8 @@ pub struct Search {
 }
 
 pub fn search(recording: &Recording, search: &Search) -> Result<EventPage, Error> {
-    let bytes = if search.start == 0 { FIRST_SEARCHED_BYTES_MAX } else { SEARCHED_BYTES_MAX };
+    let is_short = search.start == 0 || matches!(search.filter.needle, Needle::Expression(_));
+    let bytes = if is_short { FIRST_SEARCHED_BYTES_MAX } else { SEARCHED_BYTES_MAX };
     search_within(recording, search, bytes)
 }
 
@@ -65,6 +66,7 @@ fn search_within(recording: &Recording, search: &Search, bytes: u64) -> Result<E
     let (events, earlier_parts) = all.into_iter().partition(|one| ends.contains(&one.instruction));
     Ok(EventPage {
         kept_from: KeptFrom::of(recording.start()),
+        unsaved_after: None,
         events,
         earlier_parts,
         next: next.map(Big),

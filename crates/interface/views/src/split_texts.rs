@@ -167,9 +167,23 @@ mod tests {
     #[test]
     fn an_expression_does_not_join_whole_messages() {
         let recording = echo(["id=1", "2 ok\n", "done"].map(|text| (1, text.to_owned())));
-        for (written, hits) in [(r"id=\d+", 1), (r"ok\s+done", 0), ("^id=12", 0)] {
+        for (written, hits) in [(r"id=\d+", 1), (r"ok\s+done", 0), ("id.*ok", 0), ("^id=12", 0)] {
             let found = splits(&recording, &needle("", Some(written), false));
             assert_eq!(found, vec![Vec::<[u64; 3]>::new(); hits], "{written}");
         }
+        let last = Selector { terms: vec![Term { events: Range::only(2), ..Term::EVERYTHING }] };
+        assert_eq!(
+            recording.find(Side::Inputs, &last, &needle("", Some(r"ok\s+done"), false)).count(),
+            0
+        );
+    }
+
+    #[test]
+    fn a_split_match_may_go_on_far_into_its_last_event() {
+        let recording = echo([(1, "<".to_owned()), (1, "a".repeat(5000) + ">")]);
+        assert_eq!(
+            splits(&recording, &needle("", Some("<a+>"), false)),
+            [[[0, 0, 0], [1, 0, 5000]]]
+        );
     }
 }

@@ -8,7 +8,9 @@ use std::net::Ipv4Addr;
 use std::process::Stdio;
 use std::time::Duration;
 
+use contrail_api::unix_nanoseconds;
 use contrail_launcher::testing::await_stop;
+use contrail_settings::Limits;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::Value;
@@ -16,8 +18,10 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
+use crate::across::json;
 use crate::harness::{PROGRAM, Site, eventually, within_limit};
 use crate::proxy::Proxy;
+use crate::retention::{await_cleaning, newest_length};
 
 const SHOP: u16 = 7101;
 const BACKEND: u16 = 7102;
@@ -55,6 +59,7 @@ async fn nothing_is_complete_while_a_backend_is_cut_off_or_after_its_disk_has_fi
     let backend = services.start("backend --cluster proxy.toml", BACKEND, SHOP).await;
     let _shop = services.start("shop", SHOP, BACKEND).await;
     let mut planted = services.plant("shop", 0, &mut random).await;
+    let planted_at = unix_nanoseconds();
     services.await_complete("shop", &planted).await;
 
     proxy.is_cut.send_replace(true);
@@ -62,13 +67,20 @@ async fn nothing_is_complete_while_a_backend_is_cut_off_or_after_its_disk_has_fi
     let mut replica = services.start("backend", BACKEND + 1, SHOP).await;
     services.fetch("VG0", &mut planted).await;
     assert_eq!(services.judge("shop", &planted).await, [false, false]);
+    let client = &services.site.as_ref().unwrap().client;
+    let lacks_time = async |to: u64| {
+        let page: Value =
+            json(client, &format!("/v1/recordings/backend/events?to={to}&matches=absent")).await;
+        page["unsaved_after"].is_string()
+    };
+    assert!(lacks_time(unix_nanoseconds()).await && !lacks_time(planted_at).await);
     proxy.is_cut.send_replace(false);
     services.await_complete("shop", &planted).await;
 
     // A killed run is known to be over once its spool has been sent.
     replica.kill().await.unwrap();
     let is_complete_from_now = async || {
-        let search = format!("events backend* --from {}", contrail_api::unix_nanoseconds());
+        let search = format!("events backend* --from {}", unix_nanoseconds());
         services.json(&search).await.0["complete"] == true
     };
     eventually("a search after the kill is complete", is_complete_from_now).await;
@@ -80,6 +92,42 @@ async fn nothing_is_complete_while_a_backend_is_cut_off_or_after_its_disk_has_fi
         services.fetch("VG0", &mut planted).await;
         assert_eq!(services.judge("shop", &planted).await, [false, false]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn under_retention_a_flow_back_is_complete_unless_its_value_is_older_than_what_is_kept() {
+    let site = Site::with_limits(1, Limits { kept_past_seconds: Some(4), ..Limits::default() });
+    let (services, mut random) = (Services::new(Some(site.await)).await, StdRng::seed_from_u64(3));
+    let site = services.site.as_ref().unwrap();
+    let _backend = services.start("backend --checkpoint-every 300ms", BACKEND, SHOP).await;
+    let _shop = services.start("shop", SHOP, BACKEND).await;
+    let is_held =
+        async |name| site.run(&format!("recordings hold {name}"), "").await.status.success();
+    eventually("the shop is held", async || is_held("shop").await).await;
+    let mut old = services.plant("shop", 0, &mut random).await;
+    let planted_at = unix_nanoseconds();
+    eventually("the backend is saved", async || services.json("info backend").await.1).await;
+    for round in 0.. {
+        if newest_length(site, "backend").await.first_time.is_some_and(|it| it.0 > planted_at) {
+            break;
+        }
+        assert!(round < 100, "the run's start stays");
+        services.ask(BACKEND, "S9other").await;
+        await_cleaning(site).await;
+    }
+    eventually("the backend is held", async || is_held("backend").await).await;
+
+    // A connection that was opened within 10 s of the kept start is in doubt, and the start may move once more.
+    let random = tokio::sync::Mutex::new(random);
+    let is_new_value_traced = async || {
+        let mut new = services.plant("shop", 1, &mut *random.lock().await).await;
+        services.fetch("VG1", &mut new).await;
+        services.judge_back(&new).await
+    };
+    eventually("the flow of a new value is complete", is_new_value_traced).await;
+    services.fetch("VG0", &mut old).await;
+    assert!(!services.judge_back(&old).await);
+    assert_eq!(services.judge("shop", &old).await, [false, false]);
 }
 
 async fn check(services: Services, name_after_restart: &str) {
@@ -196,6 +244,19 @@ impl Services {
                 is_complete
             },
         )
+    }
+
+    /// Whether the flow back from the value's client is complete. One that says so must end where it was planted.
+    async fn judge_back(&self, Planted { value, .. }: &Planted) -> bool {
+        let search = format!("events shop --outputs --matches ^{value}");
+        let output = async || self.json(&search).await.0["events"][0]["number"].clone();
+        eventually("it is saved", async || output().await.is_u64()).await;
+        let flow = format!("sources shop --output {} --text {value} --across", output().await);
+        let (flow, is_complete) = self.json(&flow).await;
+        assert_eq!(flow["complete"], is_complete, "{flow}");
+        let planting = self.input_with("shop", value).await;
+        assert!(!is_complete || flow["inputs"]["listed"][0]["number"] == planting, "{flow}");
+        is_complete
     }
 
     async fn input_with(&self, shop: &str, value: &str) -> Value {

@@ -41,6 +41,7 @@ mod starvation;
 mod stored_answers;
 mod strangers;
 mod successors;
+mod thin_links;
 mod upgrades;
 mod users;
 mod views;

@@ -50,7 +50,7 @@ impl Link {
             (client.split(), node.split());
         tokio::select! {
             biased;
-            _ = self.is_cut.wait_for(|&is_cut| is_cut) => Ok(()),
+            true = async { self.is_cut.wait_for(|&is_cut| is_cut).await.is_ok() } => Ok(()),
             sent = tokio::io::copy(&mut from_client, &mut to_node) => sent.map(drop),
             received = trickle(from_node, to_client, &self.byte_time) => received,
         }

@@ -36,6 +36,7 @@ async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
     let refusal = async || impatient.submit(&recording, &echo(1).0).await.unwrap_err().to_string();
     eventually("it names its edition", async || refusal().await.contains("edition")).await;
     a_refused_client_comes_back_on_a_new_connection(&site, &recording).await;
+    a_refusal_over_http_1_says_that_its_connection_closes(&site, &recording).await;
     // A query that is taken over finds its own summaries.
     let share_summaries = async || {
         // A running link keeps its summaries.
@@ -92,6 +93,19 @@ async fn a_refused_client_comes_back_on_a_new_connection(site: &Site, recording:
         outcome = client.submit(recording, &query) => panic!("it kept its connection: {outcome:?}"),
         () = three_connections => {}
     }
+}
+
+async fn a_refusal_over_http_1_says_that_its_connection_closes(site: &Site, recording: &str) {
+    let ClientSettings { nodes, token, ca_certificate } = site.settings_for(0);
+    let authorities = reqwest::Certificate::from_pem_bundle(ca_certificate.as_bytes()).unwrap();
+    let http = reqwest::Client::builder().tls_certs_only(authorities).no_proxy().http1_only();
+    let request = http.build().unwrap().post(format!("{}/v1/queries", nodes[0]));
+    let body = serde_json::json!({"recording": recording, "query": {}});
+    let reply = request.bearer_auth(token.reveal()).json(&body).send().await.unwrap();
+    assert_eq!(
+        (reply.status().as_u16(), reply.headers()["connection"].as_bytes()),
+        (503, &b"close"[..])
+    );
 }
 
 fn start(cluster: &TestCluster, index: u8, generation: u32) -> NodeTask {

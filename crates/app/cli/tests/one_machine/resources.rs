@@ -29,8 +29,12 @@ fn weighed(arguments: &str) -> String {
 
 /// Of a guest that echoes `count` messages of `len` bytes.
 fn echoed(count: usize, len: u32) -> Folder {
+    echoed_bytes(count, len, b'x')
+}
+
+fn echoed_bytes(count: usize, len: u32, byte: u8) -> Folder {
     let header = [&1_u64.to_le_bytes()[..], &7_u32.to_le_bytes(), &len.to_le_bytes()].concat();
-    let message = [header, vec![b'x'; len as usize]].concat();
+    let message = [header, vec![byte; len as usize]].concat();
     let folder = Folder::new();
     folder.write("guest.elf", contrail_testkit::echo_elf(len));
     folder.write("traffic.bin", [&b"TRAFFIC1"[..], &message.repeat(count)].concat());
@@ -64,6 +68,15 @@ fn memory_bounds_a_listing_of_every_event() {
     }
     let answer = folder.json("contrail sources rec --output 0-39999 --all --json");
     assert_eq!(answer["outputs"]["listed"][39_999]["last_input"]["number"], 39_999);
+}
+
+#[test]
+fn memory_bounds_a_table_with_the_texts_of_long_binary_events() {
+    let folder = echoed_bytes(70_000, 1024, 0xc8);
+    folder.write("query.json", r#"{"grain": "event"}"#);
+    let query = "query rec --spec query.json --format parquet --out table --with-events --jobs 1 --memory 200MiB";
+    let peak_mebibytes: u64 = folder.ok(&weighed(query)).parse().unwrap();
+    assert!(peak_mebibytes <= 200, "{peak_mebibytes} MiB");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Times in requests, which may be written as people write them.
 
 use contrail_api::{
-    ApiError, ErrorCode, KnownSpan, Moment, SavedRecording, Spec, Token, times_between,
+    ApiError, Big, ErrorCode, KnownSpan, Lifetime, Moment, SavedRecording, Spec, Token,
+    times_between,
 };
 use contrail_query::{Query, Range};
 use contrail_recording::{Ending, Recording, RecordingId};
@@ -33,13 +34,40 @@ pub(super) async fn check_instant(
     recording: &Recording,
     time: u64,
 ) -> Result<(), ApiError> {
+    let span = known_span(service, token, recording).await?;
+    span.check_instant(time).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
+}
+
+/// Set if the recording lacks the end of these `times`.
+pub(super) async fn unsaved_after(
+    service: &dyn Service,
+    token: &Token,
+    recording: &Recording,
+    times: Range,
+) -> Result<Option<Big>, ApiError> {
+    if recording.facts().end != Ending::CutShort {
+        return Ok(None);
+    }
+    let mut span =
+        KnownSpan::of_recording(recording, Lifetime::default()).await.map_err(unreadable)?;
+    // Only the catalog knows whether the run has been idle since its last event.
+    if (span.events.last..u64::MAX).contains(&times.last) {
+        span = known_span(service, token, recording).await?;
+    }
+    Ok(span.gaps_in(times).unsaved_after)
+}
+
+async fn known_span(
+    service: &dyn Service,
+    token: &Token,
+    recording: &Recording,
+) -> Result<KnownSpan, ApiError> {
     let claims = match recording.facts().end {
         Ending::CutShort => super::names::readable(service, token).await?.recordings,
         _ => Vec::new(),
     };
     let lifetime = SavedRecording::lifetime_of(&recording.id().to_string(), &claims);
-    let span = KnownSpan::of_recording(recording, lifetime).await.map_err(unreadable)?;
-    span.check_instant(time).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
+    KnownSpan::of_recording(recording, lifetime).await.map_err(unreadable)
 }
 
 /// Reads a query in whose terms each end of a `time` may be a [`Moment`].

@@ -157,6 +157,7 @@ pub(super) async fn search_one_recording(
     };
     let mut filter = event_filter(request.contains, request.matches, matching, request.peer)?;
     let channels = channels(first_channel.unwrap_or(0), last_channel.unwrap_or(u32::MAX))?;
+    let token = caller.0.clone();
     let turn = Turn::wait(service, caller).await?;
     let recording = turn.open(service, id).await?;
     if matching.whole_words {
@@ -169,8 +170,11 @@ pub(super) async fn search_one_recording(
         filter,
         start: start.unwrap_or_default().0,
     };
+    let unsaved_after =
+        super::times::unsaved_after(service, &token, &recording, search.times).await?;
     turn.make(service, recording.id(), move || {
-        contrail_views::search(&recording, &search).map_err(unreadable)
+        let page = contrail_views::search(&recording, &search).map_err(unreadable)?;
+        Ok(EventPage { unsaved_after: unsaved_after.filter(|_| page.next.is_none()), ..page })
     })
     .await
 }

@@ -1,7 +1,7 @@
 //! Regular expressions that know the letters of every script, and still find raw bytes.
 //!
-//! Events may be UTF-8, or anything else. An expression that has an escape such as `\xc8` is about bytes,
-//! and so are its `.` and `\b`. Any other is about characters, and a *stray* byte, which is in no character,
+//! Events may be UTF-8, or anything else. An expression that has a `\x00`, or an escape such as `\xc8`, is about bytes,
+//! and so is its `.`. Any other is about characters, and a *stray* byte, which is in no character,
 //! counts as one that is no letter. The library cannot tell a stray byte from a part of a character. So it
 //! is shown each as 0xff, which is in none.
 
@@ -9,13 +9,13 @@ use std::{borrow::Cow, convert::Infallible, fmt::Write, ops::Range};
 
 use regex::bytes::{Regex, RegexBuilder};
 use regex_syntax::ast::AssertionKind::{EndLine, EndText, StartLine, StartText};
-use regex_syntax::ast::{self, Ast, ClassSetItem, Literal, Span};
+use regex_syntax::ast::{self, Ast, ClassSetItem, Literal, RepetitionKind, Span};
 
 const EXPRESSION_BYTES_MAX: usize = 1024;
 /// For the compiled form of an expression. Each `\w` takes 50 KB of it.
 const AUTOMATON_BYTES_MAX: usize = 16 << 20;
-/// For each thread.
-const CACHE_BYTES_MAX: usize = 2 << 20;
+/// For each thread. With much less than the automaton takes, the library uses only its slowest engine.
+const CACHE_BYTES_MAX: usize = AUTOMATON_BYTES_MAX;
 /// At worst each byte that is searched takes a step for each state of a user's own expression. Only one of
 /// a class's states is active at a time, so this holds for the expression with tiny classes in place of its own.
 const SKELETON_BYTES_MAX: usize = 128 << 10;
@@ -24,8 +24,8 @@ const SKELETON_BYTES_MAX: usize = 128 << 10;
 pub struct Expression {
     regex: Regex,
     is_about_bytes: bool,
-    /// It has a `^` or a `$`, which mean the ends of an event.
-    pub(super) is_anchored: bool,
+    /// It has a `^` or a `$`, which mean the ends of an event, or a `.*`, which would run on into the next message.
+    pub(super) is_within_event: bool,
 }
 
 /// The parts of an expression that match one character or the edge of a word, in order.
@@ -33,7 +33,7 @@ pub struct Expression {
 struct Atoms {
     all: Vec<(Span, Names)>,
     has_byte_escape: bool,
-    has_anchor: bool,
+    is_within_event: bool,
 }
 
 /// What an atom names beyond ASCII.
@@ -57,7 +57,8 @@ pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Expressio
     compile_within(SKELETON_BYTES_MAX, &skeleton, ignores_case)?;
     let is_about_bytes = atoms.has_byte_escape;
     let rewritten = |atom: &str, names| match (names, is_about_bytes) {
-        (Names::Bytes | Names::Boundary, true) => format!("(?-u:{atom})"),
+        (Names::Bytes, _) => format!("(?-u:{atom})"),
+        (Names::Boundary, true) => format!("(?:{atom}|(?-u:{atom}))"),
         (Names::Nothing, true) if takes_stray_bytes(atom) => format!("(?-u:{atom})"),
         (Names::Nothing | Names::Characters, false) if takes_stray_bytes(atom) => {
             format!(r"(?:{atom}|(?-u:\xff))")
@@ -65,7 +66,7 @@ pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Expressio
         _ => atom.into(),
     };
     let regex = compile(&atoms.replace_in(written, rewritten), ignores_case)?;
-    Ok(Expression { regex, is_about_bytes, is_anchored: atoms.has_anchor })
+    Ok(Expression { regex, is_about_bytes, is_within_event: atoms.is_within_event })
 }
 
 pub(super) fn compile(written: &str, ignores_case: bool) -> Result<Regex, String> {
@@ -100,19 +101,24 @@ fn invalid(error: impl ToString) -> String {
     format!("the regular expression is not valid: {reason}")
 }
 
+/// Text has other escapes too, such as `\x22` for a quote.
+fn is_binary(literal: &Literal) -> bool {
+    matches!(literal.byte(), Some(0 | 0x80..))
+}
+
 fn takes_stray_bytes(class: &str) -> bool {
     regex::Regex::new(class).is_ok_and(|class| class.is_match("\u{fffd}"))
 }
 
 impl Expression {
     /// Of each match, the first group that took part in it, or else all of it.
-    pub fn values_in<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+    pub fn values_in<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Range<usize>> + 'a {
         let (shown, mut from) = (self.shown(bytes), 0);
         std::iter::from_fn(move || {
             let groups = self.regex.captures_at(&shown, (from <= shown.len()).then_some(from)?)?;
             let whole = groups.get(0)?;
             from = whole.end().max(whole.start() + 1);
-            Some(&bytes[groups.iter().skip(1).flatten().next().unwrap_or(whole).range()])
+            Some(groups.iter().skip(1).flatten().next().unwrap_or(whole).range())
         })
     }
 
@@ -168,14 +174,20 @@ impl ast::Visitor for Atoms {
 
     fn visit_pre(&mut self, part: &Ast) -> Result<(), Infallible> {
         if let Ast::Literal(literal) = part {
-            self.has_byte_escape |= literal.byte().is_some();
+            self.has_byte_escape |= is_binary(literal);
         }
         let names = match part {
             Ast::Literal(literal) if Names::of(literal) == Names::Bytes => Names::Bytes,
             Ast::Dot(_) | Ast::ClassPerl(_) | Ast::ClassBracketed(_) => Names::Nothing,
             Ast::ClassUnicode(_) => Names::Characters,
             Ast::Assertion(it) if matches!(it.kind, StartLine | EndLine | StartText | EndText) => {
-                self.has_anchor = true;
+                self.is_within_event = true;
+                return Ok(());
+            }
+            Ast::Repetition(it) => {
+                let is_endless =
+                    matches!(it.op.kind, RepetitionKind::ZeroOrMore | RepetitionKind::OneOrMore);
+                self.is_within_event |= is_endless && matches!(*it.ast, Ast::Dot(_));
                 return Ok(());
             }
             Ast::Assertion(_) => Names::Boundary,
@@ -187,8 +199,8 @@ impl ast::Visitor for Atoms {
 
     fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), Infallible> {
         self.has_byte_escape |= match item {
-            ClassSetItem::Literal(literal) => literal.byte().is_some(),
-            ClassSetItem::Range(range) => range.end.byte().is_some(),
+            ClassSetItem::Literal(literal) => is_binary(literal),
+            ClassSetItem::Range(range) => is_binary(&range.start) || is_binary(&range.end),
             _ => false,
         };
         let (_, names) = self.all.last_mut().expect("its class came first");
@@ -234,7 +246,11 @@ mod tests {
             (r"(?-u)^.", "ü".as_bytes(), b"\xc3"),
         ] {
             let expression = regular_expression(written, true).unwrap();
-            assert_eq!(expression.values_in(event).next(), Some(expected), "{written}");
+            assert_eq!(
+                expression.values_in(event).next().map(|it| &event[it]),
+                Some(expected),
+                "{written}"
+            );
         }
         assert!(regular_expression(".{9999}", false).is_err());
     }
@@ -247,6 +263,8 @@ mod tests {
             ("to=.{4};", b"to=K\xf6ln;", true),
             (r"^\x00.{3}alice", b"\0\0\xc3\xa9alice", true),
             (r"^\x00.{2}alice", b"\0\0\xc3\xa9alice", false),
+            (r"\x22M.ller\x22", "\"Müller\"".as_bytes(), true),
+            (r"\bŁódź\b\x00", "Łódź\0".as_bytes(), true),
             (r"\bller", "Müller".as_bytes(), false),
             (r"\bÖl\b", b"\xa4ware\xa3\xc3\x96l\xa2id", true),
             (r"ware\W", b"ware\xa3", true),

@@ -34,7 +34,9 @@ impl<'a> Seams<'a> {
         filter: Option<&mut FilterWriter>,
     ) -> Result<Seams<'a>, Error> {
         last_events.retain(|_, _| needle.reach() > 0);
-        let tails = look_back.tails(position.0, last_events.keys().copied(), kept_bytes(needle))?;
+        let mut tails =
+            look_back.tails(position.0, last_events.keys().copied(), kept_bytes(needle))?;
+        tails.values_mut().for_each(|tail| tail.keep_after(|bytes| ends_message(needle, bytes)));
         if let Some(filter) = filter {
             tails.values().for_each(|tail| filter.add(&Vec::from_iter(tail.bytes())));
         }
@@ -49,7 +51,10 @@ impl<'a> Seams<'a> {
         filter: Option<&mut FilterWriter>,
     ) -> Vec<TextPart> {
         let Some(tail) = self.tails.get(&event.channel) else { return Vec::new() };
-        let head = &bytes[..bytes.len().min(kept_bytes(self.needle))];
+        let head = match self.needle {
+            Needle::Expression(_) => bytes,
+            text => &bytes[..bytes.len().min(kept_bytes(text))],
+        };
         tail.join(head, &mut self.seam);
         if let Some(filter) = filter {
             filter.add_word_at(&self.seam, tail.len());
@@ -69,8 +74,7 @@ impl<'a> Seams<'a> {
         let len = (event.len as usize).min(kept) as u32;
         let offset = u64::from(event.len - len);
         let bytes = reader.read(Position(event.position.0 + offset), len)?;
-        // Otherwise `[^,]*` or `\s+` would join one message to the next.
-        if matches!(self.needle, Needle::Expression(_)) && bytes.ends_with(b"\n") {
+        if ends_message(self.needle, bytes) {
             self.tails.remove(&event.channel);
         } else {
             let fragment = Fragment { event, offset, bytes: bytes.to_vec().into() };
@@ -78,6 +82,11 @@ impl<'a> Seams<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether no match passes the end of an event with these last bytes. `[^,]*` would join one line to the next.
+fn ends_message(needle: &Needle, bytes: &[u8]) -> bool {
+    matches!(needle, Needle::Expression(_)) && bytes.ends_with(b"\n")
 }
 
 /// On each side of a seam. One more character tells whether a word ends there.

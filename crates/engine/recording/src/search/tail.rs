@@ -52,6 +52,13 @@ impl<'a> Tail<'a> {
         self.fragments.push_back(fragment);
     }
 
+    /// Drops the last fragment whose bytes fit, and all before it.
+    pub(crate) fn keep_after(&mut self, fits: impl Fn(&[u8]) -> bool) {
+        if let Some(last) = self.fragments.iter().rposition(|it| fits(&it.bytes)) {
+            self.len -= self.fragments.drain(..=last).map(|it| it.bytes.len()).sum::<usize>();
+        }
+    }
+
     pub(crate) fn append(&mut self, later: Tail<'a>) {
         self.len += later.len;
         self.fragments.extend(later.fragments);
