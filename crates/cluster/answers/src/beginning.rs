@@ -2,6 +2,7 @@
 //!
 //! One object lists their parts, in the form of an index. Any attempt's list is true, so its writes need no
 //! fence. The parts may be gone by the time that they are read, and the answer then begins again.
+//! The store holds the rows at most twice: the listed parts, and the copy that is being made of them.
 
 use contrail_query::sets::{Block, Cursor};
 
@@ -26,15 +27,17 @@ impl Beginning {
             Err(Error::Lost(_)) => return Ok(None),
             answer => answer?,
         };
+        // Those have only begun to copy it.
+        part_store.delete_earlier_attempts_but(Some(answer.part_store.attempt())).await?;
         Ok(answer.first_and_last_sinks().await?.map(|(_, last_sink)| {
             let (reader, cursor) = (answer.read(None), Cursor::between(None, Some(last_sink)));
             Beginning { part_store, reader: reader.one_part_at_a_time(), cursor, last_sink }
         }))
     }
 
-    /// Lists the stored rows of an `answer` that is being written, if they go beyond the sink `listed`.
-    /// Returns the last sink that is listed then.
-    pub async fn save(answer: &Answer, listed: Option<u64>) -> Result<Option<u64>, Error> {
+    /// Lists the stored rows of an `answer` that is being written, once they reach the last sink of the
+    /// beginning that it has `inherited`, and deletes that. Returns the sink that they reach.
+    pub async fn save(answer: &Answer, inherited: Option<u64>) -> Result<Option<u64>, Error> {
         let Answer { part_store, contents, .. } = answer;
         let stored = {
             let contents = contents.borrow();
@@ -45,10 +48,13 @@ impl Beginning {
             Contents { parts, sinks, ..Contents::default() }
         };
         let last_sink = stored.sinks.map(|(_, last)| last);
-        if last_sink > listed {
+        if last_sink.is_some() && last_sink >= inherited {
             part_store.put_plainly(NAME, stored.index(part_store.attempt())?.into()).await?;
+            if inherited.is_some() {
+                part_store.delete_earlier_attempts().await?;
+            }
         }
-        Ok(last_sink.max(listed))
+        Ok(last_sink)
     }
 
     pub async fn delete(part_store: &PartStore) -> Result<(), Error> {

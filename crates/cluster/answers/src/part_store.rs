@@ -83,9 +83,16 @@ impl PartStore {
 
     /// A replaced coordinator may call this late, since it leaves its successors' parts alone.
     pub async fn delete_earlier_attempts(&self) -> Result<(), Error> {
+        self.delete_earlier_attempts_but(None).await
+    }
+
+    pub(crate) async fn delete_earlier_attempts_but(&self, kept: Option<u32>) -> Result<(), Error> {
         let attempt_of = |name: &Path| name.filename()?.split_once('-')?.0.parse::<u32>().ok();
         let own = self.attempt;
-        self.delete_those(move |name| attempt_of(name).is_some_and(|attempt| attempt < own)).await
+        self.delete_those(move |name| {
+            attempt_of(name).is_some_and(|it| it < own && Some(it) != kept)
+        })
+        .await
     }
 
     pub(crate) async fn delete_those(

@@ -288,3 +288,21 @@ async fn hashers_of_large_shared_sets_take_turns() {
         hex::encode((0..40).fold(Sha256::new(), add_row).finalize())
     );
 }
+
+#[tokio::test]
+async fn the_store_holds_a_beginning_at_most_twice_however_often_it_is_copied() {
+    let (store, rows) = (Arc::new(InMemory::new()), rows([1100; 1000]));
+    for attempt in 1..=6 {
+        let part_store = PartStore::new(store.clone(), "query").for_attempt(attempt);
+        let beginning = Beginning::find(part_store.clone()).await.unwrap();
+        let mut writer = write(&part_store, &rows).await;
+        writer.store().await.unwrap();
+        let is_listed = [1, 6].contains(&attempt);
+        if is_listed {
+            Beginning::save(&writer.answer(), beginning.map(|it| it.last_sink())).await.unwrap();
+        }
+        let parts = writer.answer().contents.borrow().parts.len();
+        let copies = if is_listed { 1 } else { 2 };
+        assert_eq!(names_in(&store).await.len(), copies * parts + 1, "in attempt {attempt}");
+    }
+}

@@ -189,12 +189,12 @@ impl Coordinator {
             Some(beginning) => Some(work.resume_after(question, beginning).await?),
             None => admitted,
         };
-        let listed = beginning.as_ref().map(Beginning::last_sink);
+        let inherited = beginning.as_ref().map(Beginning::last_sink);
         let blocks = Blocks::new(beginning, self.begin(run).await?);
         let release = |run| self.queries.link_after(&self.ownership.record, run);
         tokio::select! {
             product = work.answer(question, blocks, release, destination) => product,
-            () = self.keep_saving_beginning(&answer, listed) => unreachable!("it never returns"),
+            () = self.keep_saving_beginning(&answer, inherited) => unreachable!("it never returns"),
         }
     }
 
@@ -212,13 +212,13 @@ impl Coordinator {
         Some(beginning)
     }
 
-    async fn keep_saving_beginning(&self, answer: &Answer, mut listed: Option<u64>) {
+    async fn keep_saving_beginning(&self, answer: &Answer, inherited: Option<u64>) {
         loop {
             sleep(BEGINNING_INTERVAL).await;
             let choice = self.attempt.monitor().and_then(|monitor| monitor.progress().choice);
             // Their bookmarks save more, and serve only a successor that asks the very same query.
             if choice.is_none_or(|choice| !choice.uses_blocks()) {
-                listed = Beginning::save(answer, listed).await.unwrap_or(listed);
+                _ = Beginning::save(answer, inherited).await;
             }
         }
     }
