@@ -14,5 +14,5 @@ A lead of the same tester is mended too. The mark of progress was compared field
 
 **Cost.** A saved job has one more field.
 
-**Tests.** `a_query_that_has_often_changed_hands_is_still_taken_from_a_deaf_coordinator` timed out before the fix.
+**Tests.** `a_query_that_has_often_changed_hands_is_still_taken_from_a_deaf_coordinator` timed out before the fix, and `orderly_handovers_do_not_make_a_reader_wait_longer_than_it_searches` was expected to fail.
 `a_successor_that_replays_further_is_forgiven_though_it_has_crossed_fewer_epochs` was written with it.

@@ -79,12 +79,11 @@ async fn keep_stalling_etcd(site: &Site) {
 
 /// Has all nodes and their later executors share one core with busy threads, until the result is dropped.
 fn starve_nodes(site: &Site) -> Arc<()> {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let allowed = status.split_once("Cpus_allowed_list:").unwrap().1.trim_start();
-    let core = allowed.split(['-', ',', '\n']).next().unwrap().to_owned();
+    let core = cores_of("self").split(['-', ',']).next().unwrap().to_owned();
     let confine = move |flags: &str, task: &str| {
-        // It fails for a thread that has just ended.
+        // Its status is no verdict, since it fails for any thread that has just ended.
         Command::new("taskset").args([flags, &core, task]).output().unwrap();
+        assert_eq!(cores_of(task), core);
     };
     for name in NODES {
         confine("-acp", &site.cluster.status(name).unwrap().pid.unwrap().to_string());
@@ -101,4 +100,9 @@ fn starve_nodes(site: &Site) -> Arc<()> {
         });
     }
     starving
+}
+
+fn cores_of(task: &str) -> String {
+    let status = std::fs::read_to_string(format!("/proc/{task}/status")).unwrap();
+    status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap().trim().into()
 }

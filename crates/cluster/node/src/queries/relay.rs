@@ -151,7 +151,10 @@ impl Doubts {
 
 #[cfg(test)]
 mod tests {
+    use contrail_peers::PeerId;
+
     use super::*;
+    use crate::queries::failures::FailureHistory;
 
     async fn silence_until_given_up(doubts: &mut Doubts) -> Duration {
         let began = Instant::now();
@@ -165,6 +168,18 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_short_query_is_taken_after_three_missed_heartbeats() {
         assert_eq!(silence_until_given_up(&mut Doubts::new(0, false)).await, 3 * HEARTBEAT);
+    }
+
+    /// After a rolling upgrade, the fifth coordinator falls silent. A reader searches for four seconds.
+    #[tokio::test(start_paused = true)]
+    async fn orderly_handovers_do_not_make_a_reader_wait_longer_than_it_searches() {
+        let mut failures = FailureHistory::default();
+        for node in 1..=5 {
+            failures.let_go();
+            failures.pass_to(PeerId(node));
+        }
+        let silence = silence_until_given_up(&mut Doubts::new(failures.distrusted(), true)).await;
+        assert!(silence < Duration::from_secs(4), "it waits for {silence:?}");
     }
 
     #[tokio::test(start_paused = true)]
