@@ -7,6 +7,7 @@
 **Cause.** Only a new query was checked against the limit.
 
 **Fix.** A takeover is checked too. The limit is now 192, and new jobs are still refused from 128, so that they cannot keep a lost node's jobs out.
+The first version did not count the takeovers that were being saved, so its test failed when several passed the check together.
 
 **Cost.** A node plans 8 MiB more for itself. If all three reapers are full, an orphan that nobody reads waits for a place.
 

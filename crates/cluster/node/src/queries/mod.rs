@@ -134,6 +134,8 @@ pub(crate) struct Queries {
     waiting_links: WaitingLinks,
     /// Held while this node coordinates a query that may be killing its coordinators.
     suspect_slot: Arc<Semaphore>,
+    /// Each takeover that is being saved holds a clone.
+    takeovers_under_way: Arc<()>,
     lingering_room: Semaphore,
     pub(crate) metrics: QueryMetrics,
 }
@@ -180,6 +182,7 @@ impl Queries {
             broken_rows: BrokenRows::new(),
             waiting_links: WaitingLinks::default(),
             suspect_slot: Arc::new(Semaphore::new(1)),
+            takeovers_under_way: Arc::default(),
             metrics,
         })
     }

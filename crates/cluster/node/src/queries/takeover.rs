@@ -60,7 +60,8 @@ impl Queries {
             .then(|| self.suspect_slot.clone().try_acquire_owned())
             .transpose()
             .map_err(|_| unavailable("the query is waiting for a coordinator of its own"))?;
-        if self.coordinated() >= COORDINATED_MAX {
+        let under_way = self.takeovers_under_way.clone();
+        if Arc::strong_count(&under_way) - 1 + self.coordinated() > COORDINATED_MAX {
             return Err(unavailable("this node cannot coordinate another query now"));
         }
         let lease = self.leases.take().await?;
