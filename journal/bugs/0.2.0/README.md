@@ -14,7 +14,7 @@ All finders are models. The letter says which:
 | E, F, H, I | the fixes: of the recorder and the traffic; of queries and answers; of the store and access; and the later ones |
 | AA, AB, AC | the histories; the core; upgrades and clients, all at `b915d2fb` |
 | AD, AE, AF | the second fixes: of queries and followers; of the store and the ledger; of the recorder, searches and flows |
-| AS | nobody: old limits of the simulation, put back |
+| AS | nobody: the project's own tests |
 | K | nobody: the project knew these already |
 
 See also [what the fixes cost](costs.md), [the tests that they changed](changed-tests.md), and the checks of the promises [before](promises-checked.md) and [after](promises-checked-again.md) the first fixes.

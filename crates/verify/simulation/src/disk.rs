@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     io,
     time::Duration,
@@ -124,7 +124,11 @@ impl Disk {
         } else if grant.task.work.is_sweep() {
             return Err(Failure::Unavailable("a sweep cannot be done at once".into()).into());
         } else if let Some(span) = logged {
-            return Ok(self.seal(subject, grant.job.series, &[span.start, span.end], 1));
+            let mut ends = BTreeSet::from([span.start, span.end]);
+            if let Work::Replay { cuts, .. } = &grant.task.work {
+                ends.extend(cuts.iter().filter(|cut| (span.start..span.end).contains(cut)));
+            }
+            return Ok(self.seal(subject, grant.job.series, &Vec::from_iter(ends), 1));
         }
         let read = |file| self.read(file);
         let products = self.execute(

@@ -62,6 +62,8 @@ pub(super) struct ReplayMeter {
     recent: [f64; 2],
     /// The ticks of the sealing that is under way, and the instructions that it covers.
     sealing: Option<(u64, u64)>,
+    /// One of its summaries reaches across a cut of its order.
+    pub(super) has_missed_cut: bool,
 }
 
 impl Entry {
@@ -192,6 +194,7 @@ impl ReplayMeter {
             last_at: None,
             recent: [0.0; 2],
             sealing: None,
+            has_missed_cut: false,
         }
     }
 

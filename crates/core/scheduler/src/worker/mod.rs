@@ -216,6 +216,8 @@ impl Worker {
         let (owner, series) = ((id.planner, entry.job_id), entry.job.series);
         if let (Output::Summary(span, file), Some(meter)) = (&output, &mut entry.replay) {
             meter.report.unsealed_from = span.end;
+            meter.has_missed_cut |= matches!(&entry.task.work, Work::Replay { cuts, .. }
+                if cuts.iter().any(|&cut| span.start < cut && cut < span.end));
             self.summaries.insert(series, *span, *file, context);
             if meter.report.position.at >= meter.report.position.end {
                 // The task is about to end. Summaries that are reported together can share tasks.
@@ -271,6 +273,10 @@ impl Worker {
         let entry = self.tasks.get_mut(&id).expect("only a running task ends");
         let was_killed = entry.state == State::Dying;
         self.pool.free(id, retained_bytes.filter(|_| !was_killed), context);
+        if outcome.is_ok() && entry.replay.as_ref().is_some_and(|meter| meter.has_missed_cut) {
+            // Its planner cannot use that summary, and would order the same replay for ever.
+            outcome = Err(Failure::Crashed("a replay sealed across a cut".into()).into());
+        }
         let has_failed = !was_killed && matches!(outcome, Err(TaskError::Failed(_)));
         if has_failed || entry.stands_still() {
             self.health.probe(context);
