@@ -9,7 +9,7 @@
 **Two attempts failed,** and both were taken back. With at most eight reads under way the refusals ended, but bodies broke off, after 126 MB in 105 s.
 With those reads also on the connection of [W20](w20-results-never-ends.md), one kept losing the race of health checks, whose replies wait behind the chunks on the same link.
 
-**Fix,** at the third attempt (`client/src/downloads.rs`). A body is raced only after a second of silence. A read's time for retries begins again whenever another read has got bytes.
+**Fix,** at the third attempt (`client/src/downloads.rs`). A body is raced only once no read has got a byte for a second. When its own silence was enough, the script passed, but 550 MB came for 180. A read's time for retries begins again whenever another read has got bytes.
 With only that, the script had not ended after six minutes, since so many bodies at once kept breaking. So once one has taken 2 s, only four are read at once.
 Reads that have failed twice go on one at a time, and on the connection of W20 once bodies keep breaking. `download` and all else that reads a recording from a cluster share this.
 

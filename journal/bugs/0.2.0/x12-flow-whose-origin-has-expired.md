@@ -14,3 +14,6 @@
 It gives up, and leaves the doubt, after 2^35 instructions, at a dense frontier, or beyond 65,536 outputs. Its budgets are constants, so that every attempt stores the same flow.
 The cost is a replay of at least one interval for each step in such a run, even if that is linked. `--from` within the kept span spares it.
 Tests: `sinks_that_draw_on_nothing_at_the_start_have_no_earlier_source`, against the oracle, and `under_retention_a_flow_back_is_complete_unless_its_value_is_older_than_what_is_kept`.
+At first it ignored what scouts' surveys found, and so gave up on every live run, whose newest part has no write maps. Only the live test showed that, so `a_copy_of_a_kept_input_draws_on_nothing_at_the_start` was added.
+
+**AF8.** The tester of that change found a flow complete though some of the outputs that it named had expired. Such a question is in doubt again, also with `--text`. The live test has the case.

@@ -174,7 +174,7 @@ impl Options {
             ));
         };
         let room = self.local.resources.room_for_an_event();
-        let terms = text.terms(recording, side, numbers, room)?;
+        let mut terms = text.terms(recording, side, numbers, room)?;
         let missing = || match numbers.first == numbers.last {
             true => anyhow!("{side} {} does not contain {text}", numbers.first),
             false => anyhow!("none of those {side}s contains {text}"),
@@ -183,6 +183,14 @@ impl Options {
         let (event, mut offsets) = (first_selected(recording, side, first)?, RunSet::default());
         for term in terms.iter().filter(|term| term.events.contains(event.number.0)) {
             offsets.add(&[term.bytes]);
+        }
+        // Expired outputs may have held the text too, and a flow must know that.
+        if self.services.across
+            && side == Side::Outputs
+            && numbers.first < recording.start().outputs
+        {
+            let events = Range { last: recording.start().outputs - 1, ..numbers };
+            terms.push(Term { events, ..Term::EVERYTHING });
         }
         Ok((Selector { terms }, Marked { event, offsets: offsets.into_runs() }))
     }

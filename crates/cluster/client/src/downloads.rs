@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::failover::{Watch, describe};
 use crate::{Client, Error, Method, Node};
 
-/// A body that pauses for longer must win a race to keep its node.
+/// If no read gets a byte for so long, each must win a race to keep its node.
 const SILENCE_BEFORE_RACE: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -99,9 +99,15 @@ impl Downloads {
                 let piece = piece.map_err(|_| Error::Unreachable("the node fell silent".into()))?;
                 piece.map_err(|error| Error::Unreachable(describe(error)))
             });
-            let piece = match timeout(SILENCE_BEFORE_RACE, &mut next).await {
-                Ok(piece) => piece,
-                Err(_) => client.unless_overtaken(node, &mut Watch::default(), next).await,
+            let piece = loop {
+                let before = self.received_bytes.load(Relaxed);
+                match timeout(SILENCE_BEFORE_RACE, &mut next).await {
+                    Ok(piece) => break piece,
+                    Err(_) if self.received_bytes.load(Relaxed) > before => {}
+                    Err(_) => {
+                        break client.unless_overtaken(node, &mut Watch::default(), next).await;
+                    }
+                }
             };
             if piece.is_err() {
                 client.abandon(node).await;

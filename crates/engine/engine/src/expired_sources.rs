@@ -2,7 +2,7 @@
 
 use contrail_machine::{InstructionCount, Span};
 use contrail_passes::{InTurn, Pass, stages::Context};
-use contrail_query::{Grain, Observed, Query};
+use contrail_query::{Grain, Observed, Query, Term};
 use contrail_recording::{Recording, Side};
 use contrail_scout::{Course, Tuning, may_draw_on_start};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,9 @@ impl Inspection for FindExpiredSources {
 
     fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
         let (recording, query) = (site.recording, &self.0);
+        if may_select_expired_outputs(recording, query) {
+            return site.report(&true);
+        }
         let mut seeds = Vec::from_iter(query.observed.span());
         if query.observed == Observed::Outputs {
             for event in recording.events(Side::Outputs, &query.sinks).take(SINK_EVENTS_MAX + 1) {
@@ -64,4 +67,11 @@ impl Inspection for FindExpiredSources {
         let run = &mut Recorded::new(recording.clone());
         site.report(&may_draw_on_start(&course, context, run, REPLAYED_INSTRUCTIONS_MAX)?)
     }
+}
+
+fn may_select_expired_outputs(recording: &Recording, query: &Query) -> bool {
+    let kept_from = recording.manifest().times().map_or(u64::MAX, |(first, _)| first.0);
+    let is_early =
+        |term: &Term| term.events.first < recording.start().outputs && term.time.first <= kept_from;
+    query.observed == Observed::Outputs && query.sinks.terms.iter().any(is_early)
 }

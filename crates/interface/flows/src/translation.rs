@@ -21,6 +21,9 @@ const CANDIDATES_AT_ONCE: usize = 4096;
 /// How long before a service accepted a client the others are searched for its dialling, at most.
 const STALL_NANOSECONDS_MAX: u64 = 600_000_000_000;
 
+/// How long a proxy may keep a client in its queue before it dials the server.
+const QUEUE_NANOSECONDS_MAX: u64 = 60_000_000_000;
+
 /// Some unpaired connections of one service, all dialled or all accepted.
 struct Unpaired<'a, S> {
     site: &'a S,
@@ -100,8 +103,14 @@ impl<'a, S: Site> Unpaired<'a, S> {
     /// Those of the `windows` in which the service ran. If it is the server, they last until it takes notices.
     fn windows_in(&self, service: usize, windows: &[Range]) -> Result<Vec<Range>, S::Error> {
         let times = self.scope.services[service].times;
-        let mut windows = Vec::from_iter(windows.iter().copied().filter(|it| it.overlaps(times)));
-        if self.ends[0].connection.dialled && !windows.is_empty() {
+        let dialled = self.ends[0].connection.dialled;
+        let with_queue = |&Range { first, last }: &Range| match dialled {
+            true => Range { first, last: last.saturating_add(QUEUE_NANOSECONDS_MAX) },
+            false => Range { first: first.saturating_sub(QUEUE_NANOSECONDS_MAX), last },
+        };
+        let mut windows =
+            Vec::from_iter(windows.iter().map(with_queue).filter(|it| it.overlaps(times)));
+        if dialled && !windows.is_empty() {
             let recording = self.scope.open(self.site, service)?;
             for window in &mut windows {
                 let later = Range { first: window.last, last: u64::MAX };

@@ -547,6 +547,34 @@ fn a_flow_through_an_address_translator_crosses_or_is_not_complete() {
     }
 }
 
+/// The proxy dials the backend so many seconds late, and that serves others meanwhile.
+fn flow_through_a_queue(seconds: u64) -> Flow {
+    let (mut system, address) = (System::with_services(2), |text: &str| text.parse().unwrap());
+    let client = system.accept(0, "192.0.2.1:4000");
+    let near = system.open(0, "connected", address("10.96.0.9:80"), address("10.0.0.1:5000"));
+    system.receive(client, b"card", Route::to(near));
+    for _ in 0..seconds / 5 {
+        system.wait(5);
+        system.accept(1, "192.0.2.9:4001");
+    }
+    let far = system.accept(1, "10.0.0.254:61000");
+    system.receive(far, b"card", TO_LOG);
+    Recorded::new(system.guests()).sinks_of(client, Range::ALL)
+}
+
+#[test]
+fn a_flow_is_not_complete_behind_a_proxy_that_kept_its_client_waiting() {
+    assert!(!flow_through_a_queue(50).is_complete());
+}
+
+#[test]
+fn a_flow_is_not_complete_behind_a_proxy_that_kept_its_client_waiting_for_minutes() {
+    let flow = flow_through_a_queue(300);
+    open_bug("K9", "it is called complete", || {
+        assert!(!flow.is_complete(), "it is called complete")
+    });
+}
+
 #[test]
 fn a_paired_connection_with_the_same_bytes_is_not_taken_for_a_translated_one() {
     let mut system = System::with_services(2);

@@ -66,7 +66,7 @@ async fn nothing_is_complete_while_a_backend_is_cut_off_or_after_its_disk_has_fi
     // A replica that takes its name does not end it.
     let mut replica = services.start("backend", BACKEND + 1, SHOP).await;
     services.fetch("VG0", &mut planted).await;
-    assert_eq!(services.judge("shop", &planted).await, [false, false]);
+    assert_eq!(services.judge("shop", &planted).await, [Some(false); 2]);
     let client = &services.site.as_ref().unwrap().client;
     let lacks_time = async |to: u64| {
         let page: Value =
@@ -90,7 +90,7 @@ async fn nothing_is_complete_while_a_backend_is_cut_off_or_after_its_disk_has_fi
     prlimit(Pid::from_raw(backend.id().unwrap() as i32), Resource::Fsize, limit).unwrap();
     for _ in 0..2 {
         services.fetch("VG0", &mut planted).await;
-        assert_eq!(services.judge("shop", &planted).await, [false, false]);
+        assert_eq!(services.judge("shop", &planted).await, [Some(false); 2]);
     }
 }
 
@@ -125,9 +125,15 @@ async fn under_retention_a_flow_back_is_complete_unless_its_value_is_older_than_
         services.judge_back(&new).await
     };
     eventually("the flow of a new value is complete", is_new_value_traced).await;
+    let (found, _) = services.json("events backend --outputs --contains card --all").await;
+    let newest = &found["events"].as_array().unwrap().last().unwrap()["text"];
+    let text = newest.as_str().unwrap().trim();
+    let (flow, _) =
+        services.json(&format!("sources backend --output 0- --text {text} --across")).await;
+    assert_eq!(flow["complete"], false, "an expired output may have had the text: {flow}");
     services.fetch("VG0", &mut old).await;
     assert!(!services.judge_back(&old).await);
-    assert_eq!(services.judge("shop", &old).await, [false, false]);
+    assert_eq!(services.judge("shop", &old).await, [Some(false); 2]);
 }
 
 async fn check(services: Services, name_after_restart: &str) {
@@ -151,7 +157,7 @@ async fn check(services: Services, name_after_restart: &str) {
     let process = Pid::from_raw(backend.id().unwrap() as i32).unwrap();
     kill_process(process, Signal::STOP).unwrap();
     await_stop(backend.id().unwrap()).unwrap();
-    assert_eq!(services.judge("shop", &resting).await, [false, false]);
+    assert_eq!(services.judge("shop", &resting).await, [Some(false); 2]);
     kill_process(process, Signal::CONT).unwrap();
 
     shop.kill().await.unwrap();
@@ -160,7 +166,7 @@ async fn check(services: Services, name_after_restart: &str) {
     let _shop = services.start(name_after_restart, SHOP, BACKEND).await;
     let mut planted = services.plant(name_after_restart, 4, &mut random).await;
     services.fetch("VG4", &mut planted).await;
-    let is_complete = async || services.judge(name_after_restart, &planted).await[0];
+    let is_complete = async || services.judge(name_after_restart, &planted).await[0] == Some(true);
     eventually("the flow is complete after the restart", is_complete).await;
 }
 
@@ -219,12 +225,12 @@ impl Services {
     }
 
     async fn await_complete(&self, shop: &str, planted: &Planted) {
-        let are_complete = async || self.judge(shop, planted).await == [true, true];
+        let are_complete = async || self.judge(shop, planted).await == [Some(true); 2];
         eventually("the flow and the search are complete", are_complete).await;
     }
 
-    /// Whether the flow and the search are complete. One that says so must be right.
-    async fn judge(&self, shop: &str, Planted { value, clients }: &Planted) -> [bool; 2] {
+    /// Whether the flow and the search are complete, if they answer. One that says so must be right.
+    async fn judge(&self, shop: &str, Planted { value, clients }: &Planted) -> [Option<bool>; 2] {
         let input = self.input_with(shop, value).await;
         let flow = format!("sinks {shop} --input {input} --text {value} --policy data --across");
         let search = format!("events * --outputs --matches ^{value}");
@@ -241,7 +247,7 @@ impl Services {
                     !is_complete || BTreeSet::from_iter(peers) == *clients,
                     "{clients:?}: {answer}"
                 );
-                is_complete
+                answer["complete"].as_bool()
             },
         )
     }
