@@ -17,7 +17,8 @@ new connection over a real network.
 
 **Not mended, for clients.** Two rules forbid it. A reply that a stop has cut must end in a reset, and Linux drops a socket's unsent bytes
 with a reset. And a slow client may not stall another, so beside one that waits, the only thread's write must succeed though the socket is full.
-The client sees the reset in both cases.
+The client sees the reset in both cases. Since the recorder holds nothing for a lone client any more,
+`a_reply_that_a_killed_recorder_still_held_ends_in_a_reset` now has a second one.
 
 **Tests.** `a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill`,
 `a_stalled_backend_behind_a_slow_link_gets_all_that_was_written_before_a_kill`,

@@ -10,7 +10,7 @@
 
 **The run still aged,** since the cluster believes no heartbeat with a refused token. It must not (P65), and sparing every run whose token has ended would keep dead ones for good. So an upload's ID now follows from a random key in its spool, and a refused recorder shows that key to `POST /v1/keep-alive`. That only begins a growing run's age again.
 
-**Cost.** One route that needs no token. A node looks up at most 50 keys a second, and none unless recordings expire. They wait in one line, so a flood only delays a recorder's. A recorder whose user has left keeps its run until somebody stops it, or deletes the run.
+**Cost.** One route that needs no token. At first it asked etcd, for up to 50 keys a second, which let a stranger load etcd (P63). Now it only sets a flag in memory, and each node renews the flagged runs at its own pace: it reads the catalog eight times in a retention, and at least every ten minutes. A recorder whose user has left keeps its run until somebody stops it, or deletes the run.
 
 **Test.** `an_idle_recorder_says_that_it_is_refused`.
 `a_key_keeps_its_own_run_from_expiring_and_only_while_that_can_grow` has the cluster's side.

@@ -20,7 +20,12 @@ impl Catalog {
     /// Takes turns with the other nodes at [`Catalog::clean`], [`Catalog::expire`] and
     /// [`Catalog::expire_pasts`]. Never returns.
     pub async fn keep_clean(self, limits: Limits) {
-        tokio::join!(self.watch_space(), self.take_turns_at_cleaning(limits));
+        let retention = limits.recording_retention_seconds.map(Duration::from_secs);
+        tokio::join!(
+            self.watch_space(),
+            self.keep_renewing(retention),
+            self.take_turns_at_cleaning(limits)
+        );
     }
 
     async fn take_turns_at_cleaning(&self, limits: Limits) {

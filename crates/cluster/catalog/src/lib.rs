@@ -118,6 +118,7 @@ pub use crate::state::{Entry, Label, Length, UploadId};
 use crate::trust::Trust;
 use crate::turns::ManifestTurns;
 pub use crate::turns::{MANIFESTS_BYTES_MAX, bytes_to_finish};
+use crate::upload_keys::KeysHeard;
 pub use crate::uploading::{Role, User};
 
 /// What a node keeps of the names of chunks: for its clients, and for its tasks.
@@ -146,6 +147,7 @@ pub struct Catalog {
     damage_searches: Arc<SharedRead<()>>,
     turns: ManifestTurns,
     emptying: Emptying,
+    keys_heard: Arc<KeysHeard>,
 }
 
 /// Reads up to `most` of the claims on a recording, each as a key for [`claim_of`].
@@ -202,6 +204,7 @@ impl Catalog {
             damage_searches: Arc::new(SharedRead::new()),
             turns: ManifestTurns::new(),
             emptying: Emptying::default(),
+            keys_heard: Arc::default(),
         }
     }
 

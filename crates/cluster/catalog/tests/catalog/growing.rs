@@ -270,8 +270,10 @@ async fn a_key_keeps_its_own_run_from_expiring_and_only_while_that_can_grow() {
     }
     for _ in 0..5 {
         for (user, key) in [("ada", "alive"), ("eve", "dead"), ("ada", "ended")] {
-            catalog.keep_alive(user, key).await.unwrap();
+            catalog.keep_alive(user, key);
         }
+        catalog.renew_kept_alive().await.unwrap();
+        tokio::time::sleep(STEP).await;
         catalog.expire(3 * STEP, STEP, &BTreeSet::new()).await.unwrap();
     }
     let names = catalog.list().await.unwrap().into_iter().map(|it| it.label.name);

@@ -168,12 +168,9 @@ async fn note_heartbeat(
 async fn keep_alive(
     State(node): State<Arc<Node>>,
     JsonBody(KeepAlive { user, key }): JsonBody<KeepAlive>,
-) -> Result<StatusCode, ApiError> {
-    if node.limits.recording_retention_seconds.is_some() {
-        node.check_etcd(EtcdCheck::Recent).await?;
-        node.storage.catalog.keep_alive(&user, &key).await.map_err(refusal)?;
-    }
-    Ok(StatusCode::NO_CONTENT)
+) -> StatusCode {
+    node.storage.catalog.keep_alive(&user, &key);
+    StatusCode::NO_CONTENT
 }
 
 /// Ends an upload. Success means that the recording is on three machines, and in the catalog.

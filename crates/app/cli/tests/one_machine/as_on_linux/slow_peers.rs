@@ -79,7 +79,10 @@ const WRITES_UNTIL_STALLED: &str = r#"static void run(void) {
     long total = 0, count = 0;
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing}, NULL);
     ualarm(500000, 500000);
-    while (total < 32 << 20 && (count = write(peer, block, total ? 10000 : 32 << 20)) > 0) total += count;
+    while (total < 32 << 20) {
+        if ((count = write(peer, block, total ? 10000 : 32 << 20)) > 0) total += count;
+        else if (poll(&(struct pollfd){peer, POLLOUT}, 1, 0) == 0) break;
+    }
     say("%ld bytes, and a clean end", total);
     for (;;) pause();
 }"#;
