@@ -10,6 +10,8 @@
 If the needed version is there and passes its checksums, its entry is taken off that list. A copy that cannot be read yet is tried again, after 10 s at first and 5 minutes at most.
 The alarm names the hosts that may yet give an object back, and `mark_unfound_lost` is refused while there is one, unless the operator insists.
 
+That refusal first took an empty list for "nothing to lose". But a group lists nothing while its daemons meet, so the command went through, and was harmless only because they had not yet finished. The test below caught that in the full suite. The group must now say that it is stuck.
+
 We looked for a way without a stop, and found none: no command of a running daemon edits the list, and no option keeps an object off it.
 
 **Cost.** Storage hosts need `ceph-objectstore-tool`, which adds 18 MB to the bundle. While objects are unfound, each of their hosts is out of service for some seconds. A look-up takes about 0.3 s on a small store.

@@ -101,7 +101,25 @@ pub(super) fn forget_all(session: &Session) -> Result<()> {
 
 /// Succeeds if no running daemon's disk holds more of the group's unfound objects than a revert would keep.
 pub(super) fn check_fruitless(session: &Session, group: &str) -> Result<()> {
-    let inquiry = Inquiry::open(session, &Map::read(session)?, group)?;
+    let map = Map::read(session)?;
+    let inquiry = Inquiry::open(session, &map, group)?;
+    // Ceph would refuse this too, unless the daemon came back from its search just then.
+    for daemon in inquiry.absent.iter().filter_map(|&id| map.daemon(id)) {
+        ensure!(
+            daemon.is_declared_lost(),
+            "osd.{} is down, and has not been declared lost",
+            daemon.id
+        );
+    }
+    // A group lists none while its daemons meet, and may have some a moment later.
+    let is_known =
+        inquiry.sources.state.contains("_unfound") && !inquiry.unfound.objects.is_empty();
+    ensure!(
+        is_known,
+        "the group {group} names no unfound objects now: it is {}",
+        inquiry.sources.state
+    );
+    ensure!(!inquiry.unfound.more, "the group {group} has more of them than were searched for");
     let (tree, hopes) = (Tree::read(session)?, inquiry.hopes());
     ensure!(hopes.is_empty(), describe_hopes(&tree, &hopes));
     let passed_over = inquiry.passed_over();

@@ -384,7 +384,7 @@ fn the_loss_of_two_hosts_is_not_hurried_beside_a_daemon_with_an_old_memory() {
     for _ in 0..10 {
         store.claim_the_turn();
         std::thread::sleep(Duration::from_millis(500));
-        assert!((0..3).all(|index| !store.monitor_has(index, "mon_osd_down_out_interval", "2")));
+        assert!((0..3).all(|index| store.monitor_has(index, "mon_osd_down_out_interval", "30")));
     }
 }
 

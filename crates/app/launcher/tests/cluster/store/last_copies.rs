@@ -154,9 +154,8 @@ fn objects_come_back_from_a_last_holder_that_could_not_read_them_for_a_while() {
     eventually("a search", || has_searched().then_some(()).ok_or(()));
     store.declare_the_replaced_lost();
     eventually("a refusal", || {
-        let refusal =
-            store.give_up(groups_in(&alarm)[0]).expect_err("they are given up").to_string();
-        refusal.contains("no object was given up").then_some(()).ok_or(refusal)
+        let refusal = store.give_up(groups_in(&alarm)[0]).expect_err("they are given up");
+        format!("{refusal:#}").contains("cannot read now").then_some(()).ok_or(refusal)
     });
 
     spots.iter().try_for_each(Spot::flip).unwrap();

@@ -16,8 +16,8 @@ const PAUSE_BETWEEN_WRITES: Duration = Duration::from_millis(100);
 impl Store {
     pub(super) fn monitor_has(&self, index: usize, option: &str, value: &str) -> bool {
         let question = json!({ "prefix": "config get", "var": option });
-        let answer = tell(self.await_pid(&format!("monitor-{index}")), &question);
-        answer.is_ok_and(|answer| answer.contains(&format!("\"{value}\"")))
+        let ask = || tell(self.await_pid(&format!("monitor-{index}")), &question);
+        eventually(option, ask).contains(&format!("\"{value}\""))
     }
 
     /// Stalls each group in turn, and meanwhile adds to the `written` objects. Returns their new number.
