@@ -21,7 +21,6 @@ The hard part is to tell a query that etcd has lost from one that has expired. T
 Sessions are left out: their groups and refresh tokens change, and a user can sign on again.
 
 **What stays open.** A query is lost if etcd goes back *and* its node's disk is lost before the store has the round. By P322 its reply cannot wait for the store, so only a further node's disk could narrow that.
-After the restore of an emptied etcd, a query that ran at the backup shows as running for a second or so, until its end is entered.
 
 **Cost.** A new folder in the bucket, with about as many bytes as etcd has for queries. A reply waits for one more write to the kernel, or for half a second if the disk hangs.
 A node with new queries makes two puts and two commits every two seconds, and reads each record once more. Nothing was timed. Whoever can write to the bucket can now forge a token.

@@ -10,6 +10,6 @@
 A recovery compares the marks once more before it ends, so that one which was still on its way to the store does not pass for a second loss. That was found by reading, and has no test of its own.
 
 The test below then failed once, after the ledger had made marks more frequent. `restore` took any mark for a sign that the nodes knew of the loss, but a node can leave one first.
-It now goes by the rebuild's own key, and `a_restoration_keeps_what_was_written_since_the_loss` forces that order.
+It now orders a recovery itself, and `a_restoration_keeps_what_was_written_since_the_loss` forces that order.
 
 **Tests.** `nobody_gains_or_loses_access_in_any_order_of_a_restores_steps`, which makes a backup after each order.

@@ -85,7 +85,10 @@ struct Entry {
 
 /// What the [`ledger`] keeps of an issued token. It keeps no session, since its user can sign on again.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct TokenEntry(Entry);
+pub(crate) struct TokenEntry {
+    entry: Entry,
+    issued_unix_milliseconds: u64,
+}
 
 impl Tokens {
     pub(crate) fn new(
@@ -213,18 +216,37 @@ impl Tokens {
         let deletions = forgotten.iter().map(delete).collect();
         self.write(&entry, vec![entry.is_new()], deletions).await?;
         if !entry.token.signed_on {
-            self.ledger.add(ledger::Entry::Token(TokenEntry(entry.clone()).into())).await;
+            let issued =
+                TokenEntry { entry: entry.clone(), issued_unix_milliseconds: unix_milliseconds() };
+            self.ledger.add(ledger::Entry::Token(issued.into())).await;
         }
         self.catalog.leave_mark_soon();
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
     }
 
     /// Enters a token that etcd has lost. Any revocation in the store overrides it, as it does a backup's.
-    pub(crate) async fn restore(&self, TokenEntry(entry): &TokenEntry) -> Result<(), ApiError> {
-        if entry.why_ended().is_some() {
+    pub(crate) async fn restore(&self, lost: &TokenEntry) -> Result<(), ApiError> {
+        let (entry, copy) = (&lost.entry, self.copy_as_of(Instant::now()).await?);
+        if entry.why_ended().is_some() || copy.by_id.contains_key(&entry.token.id) {
             return Ok(());
         }
-        self.write(entry, vec![entry.is_new(), ledger::is_open()], Vec::new()).await
+        let conditions = vec![entry.is_new(), ledger::is_open()];
+        // Once etcd is believed without the token, a revocation of all that are like it passes it over.
+        let may_have_meant_it = |other: &Entry| {
+            other.revoked_unix_milliseconds >= Some(lost.issued_unix_milliseconds)
+                && (other.token.user == entry.token.user
+                    || other.token.issued_by == entry.token.issued_by)
+        };
+        if !copy.by_id.values().any(may_have_meant_it) {
+            return self.write(entry, conditions, Vec::new()).await;
+        }
+        match self.catalog.check_etcd_now().await {
+            Err(contrail_catalog::Error::Rebuilding(_)) => {
+                self.write(entry, conditions, Vec::new()).await
+            }
+            Err(error) => Err(unavailable(error)),
+            Ok(()) => self.withdraw(entry.clone(), conditions).await.map(drop),
+        }
     }
 
     pub(crate) async fn list(&self) -> Result<Vec<Token>, ApiError> {
@@ -435,7 +457,7 @@ impl Entry {
 
 impl TokenEntry {
     pub(crate) fn key(&self) -> String {
-        key(&self.0.token.id)
+        key(&self.entry.token.id)
     }
 }
 

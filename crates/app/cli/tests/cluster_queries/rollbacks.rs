@@ -62,6 +62,27 @@ async fn revoke(site: &Site, token: &str) {
     eventually("the revocation is acknowledged", is_safe).await;
 }
 
+async fn sign_on_as(
+    site: &Site,
+    client: &Client,
+    account: &str,
+    address: &str,
+) -> Result<Client, contrail_client::Error> {
+    // The code names the account, since a request that was given up may reach the provider late.
+    let grant = SignOnGrant::DeviceCode(json!({"sub": account, "email": address}).to_string());
+    client.sign_on(&grant).await.map(|outcome| match outcome {
+        SignOnOutcome::Issued(issued) => site.through_as(0, &issued.secret),
+        pending => panic!("{pending:?}"),
+    })
+}
+
+async fn await_ledger(etcd: &Etcd, token: &str) {
+    let receipts = async || etcd.list("/contrail/ledger/").await.unwrap_or_default();
+    let is_stored =
+        async || receipts().await.iter().any(|it| it.value_str().unwrap().contains(token));
+    eventually("the store has the token", is_stored).await;
+}
+
 /// A node remembers the revocations that it has seen, and its successor has seen none.
 async fn replace_node(site: &Site) {
     destroy_machine(site, 0);
@@ -199,12 +220,7 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
     let mut node = spawn_node(&cluster, &settings);
     let site = Site::around(cluster, 1).await;
     let sign_on = async |client: &Client, account: &str, address: &str| {
-        // The code names the account, since a request that was given up may reach the provider late.
-        let grant = SignOnGrant::DeviceCode(json!({"sub": account, "email": address}).to_string());
-        client.sign_on(&grant).await.map(|outcome| match outcome {
-            SignOnOutcome::Issued(issued) => site.through_as(0, &issued.secret),
-            pending => panic!("{pending:?}"),
-        })
+        sign_on_as(&site, client, account, address).await
     };
     let (etcd, copy) = (connect_to_etcd(&site).await, InMemory::new());
     let run = site.record_echo(1).await.parse().unwrap();
@@ -239,6 +255,8 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
         "pause restart resume rebuild pause restore resume",
         "stop pause restore restart resume rebuild",
     ] {
+        let later = site.token_for("since-the-backup").await.token;
+        await_ledger(&etcd, &later.id).await;
         Snapshot::default().restore(&etcd).await;
         let mut sessions = vec![session.clone()];
         for step in steps.split(' ') {
@@ -264,6 +282,7 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
             let heir = sign_on(&impatient, "an heir's", &OWNER.to_lowercase()).await;
             assert!(heir.is_err(), "another account has her name after {step} of: {steps}");
         }
+        assert!(site.client.tokens().await.unwrap().contains(&later), "{steps}");
         for client in sessions.iter().chain([&owner]) {
             client.recording(run).await.unwrap();
         }
@@ -297,9 +316,7 @@ async fn an_acknowledged_query_outlasts_a_rollback_of_all_of_etcd() {
             site.on(&["node-0"], TestCluster::kill);
             site.on(GATEWAYS, TestCluster::start);
         } else {
-            let receipts = async || etcd.list("/contrail/ledger/").await.unwrap_or_default();
-            let is_stored = async || receipts().await.iter().any(|it| has_token(it.value()));
-            eventually("the store has the token", is_stored).await;
+            await_ledger(&etcd, &token.token.id).await;
             destroy_machine(&site, 0);
         }
         snapshot.restore(&etcd).await;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -37,9 +38,12 @@ const DELETED_UNDER_QUERIES: &str = "/contrail/catalog/kept/";
 const MUST_BE_GONE: [&str; 2] = ["/contrail/tokens/", "/contrail/queries/"];
 /// The first node to run writes this, so an etcd that is in use has it or one of [`MUST_BE_GONE`].
 const CATALOG_MARK: &str = "/contrail/catalog/newest-mark";
-/// An etcd that was emptied lacks both until the nodes have noticed that. It may well have a new mark.
-const SIGNS_OF_NO_UNNOTICED_LOSS: [&str; 2] =
-    ["/contrail/catalog/rebuild", "/contrail/catalog/ledger-open"];
+/// Nodes take an empty value for the order to recover, and answer nothing until they have.
+const REBUILD: &str = "/contrail/catalog/rebuild";
+/// An etcd that was emptied lacks this, and gets nothing from the nodes' ledger until it has it.
+const LEDGER_OPEN: &str = "/contrail/catalog/ledger-open";
+/// Within this time every node has seen an order to recover.
+const NODES_NOTICE_WITHIN: Duration = Duration::from_millis(1500);
 const KEYS_PER_PAGE: i64 = 100;
 /// Nodes read the tokens again when this is written, so it is the one key that is overwritten.
 const TOKENS_VERSION: &str = "/contrail/tokens-version";
@@ -86,9 +90,10 @@ pub(crate) fn back_up(
         let entries = etcd.list_in_pages(EVERYTHING, KEYS_PER_PAGE).await?;
         match on_loss {
             OnLoss::Refuse => check_nothing_is_lost(&entries)?,
-            OnLoss::Accept => {
-                _ = etcd.txn(Txn::new().and_then([TxnOp::delete(LOST_KEY, None)])).await?
+            OnLoss::Accept if entries.iter().any(|entry| is_under(entry, &[LOST_KEY])) => {
+                note_restored(&etcd).await?
             }
+            OnLoss::Accept => {}
         }
         Ok(entries)
     })?;
@@ -133,6 +138,8 @@ pub(crate) fn restore(client: &Client, cluster_id: &str, input: impl Read) -> Re
                 check_has_lost_data(&etcd, &own_id).await?;
             }
         }
+        etcd.txn(Txn::new().and_then([hold_requests(None)])).await?;
+        tokio::time::sleep(NODES_NOTICE_WITHIN).await;
         while restore_batch(&etcd, &progress_key, &writes).await? {}
         note_restored(&etcd).await?;
         Ok(writes.iter().map(Vec::len).sum())
@@ -177,21 +184,28 @@ async fn restore_batch(etcd: &Etcd, progress_key: &str, writes: &[Vec<Pair>]) ->
     let mut changes = batch.iter().flatten().map(put_back).collect::<Result<Vec<_>>>()?;
     changes.push(TxnOp::put(progress_key, (done + batch.len()).to_string(), None));
     // Half a restoration must not be backed up.
-    changes.push(TxnOp::put(LOST_KEY, "", None));
+    changes.extend([TxnOp::put(LOST_KEY, "", None), hold_requests(None)]);
     let revision = progress.as_ref().map_or(0, KeyValue::mod_revision);
     let is_next = Compare::mod_revision(progress_key, CompareOp::Equal, revision);
     etcd.txn(Txn::new().when([is_next]).and_then(changes)).await?;
     Ok(true)
 }
 
-/// Lets backups succeed again, even if the nodes are yet to notice the loss.
+/// Lets backups succeed again, and the ledger bring back what came later.
 async fn note_restored(etcd: &Etcd) -> Result<()> {
-    let found = TxnOp::delete(LOST_KEY, None);
-    let note = Txn::new()
-        .when(SIGNS_OF_NO_UNNOTICED_LOSS.map(|key| Compare::version(key, CompareOp::Equal, 0)))
-        .and_then([found.clone(), TxnOp::put(LOSS_NOTED_KEY, "", None)])
-        .or_else([found]);
+    let open = TxnOp::put(LEDGER_OPEN, "", None);
+    let note = Txn::new().and_then([TxnOp::delete(LOST_KEY, None), hold_requests(Some(open))]);
     Ok(etcd.txn(note).await.map(drop)?)
+}
+
+/// A backup is out of date, so an etcd that was emptied must not be believed until a recovery has entered
+/// the ledger. Nodes that are yet to notice the loss do not note it again.
+fn hold_requests(also: Option<TxnOp>) -> TxnOp {
+    let order = [REBUILD, LOSS_NOTED_KEY].map(|key| TxnOp::put(key, "", None));
+    let was_emptied = Compare::version(LEDGER_OPEN, CompareOp::Equal, 0);
+    TxnOp::txn(
+        Txn::new().when([was_emptied]).and_then(Vec::from_iter(order.into_iter().chain(also))),
+    )
 }
 
 /// A backup that names no cluster may be another's, whose tokens must not get into a sound etcd.
@@ -271,8 +285,6 @@ fn checksum(writes: &[Vec<Pair>]) -> u32 {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use etcd_client::Permission;
 
     use super::*;

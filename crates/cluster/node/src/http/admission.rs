@@ -180,7 +180,7 @@ pub(super) async fn admit(
     request.extensions_mut().insert(entry.note.clone());
 
     let is_list = request.method() == Method::GET
-        && matches!(pattern_of(&request), "/v1/recordings" | "/v1/queries");
+        && matches!(pattern_of(&request), "/v1/recordings" | "/v1/queries" | "/v1/tokens");
     let handle = async {
         entry.check_budget()?;
         if let Some(subject) = subject {

@@ -178,6 +178,25 @@ async fn a_query_that_never_reached_the_store_comes_back_from_its_nodes_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_a_revocation_of_its_user_has_missed_comes_back_revoked() {
+    let node = Node::of_new_cluster().await;
+    let tokens = &node.keeper.tokens;
+    let issue = async |user: &str, issuer| {
+        let request = NewToken { user: user.into(), ..NewToken::default() };
+        tokens.issue(request, issuer).await.unwrap().token.id
+    };
+    let known = issue("leaver", "ann").await;
+    let snapshot = node.snapshot().await;
+    let (missed, unrelated) = (issue("leaver", "bob").await, issue("script", "cy").await);
+    node.roll_back(&snapshot).await;
+    tokens.revoke(&known).await.unwrap();
+    eventually(async || node.keeper.store_waiting().await.is_ok()).await;
+    let listed = tokens.list().await.unwrap();
+    let is_revoked = |id: String| listed.iter().find(|token| token.id == id).unwrap().revoked;
+    assert_eq!([missed, unrelated].map(is_revoked), [true, false]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_expired_query_stays_gone_and_a_round_goes_with_its_last_query() {
     let mut node = Node::of_new_cluster().await;
     node.keeper.limits.queries_kept = 1;
