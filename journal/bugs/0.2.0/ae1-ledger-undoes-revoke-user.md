@@ -1,6 +1,6 @@
 # AE1. The ledger brought back a token that `token revoke --user` had missed
 
-**Found by** the tester of the ledger.
+**Found by** the tester of the fix of K5.
 
 **How it showed.** Straight after a restore, `--user` succeeded and named only the backup's token. A later one then came back, and worked. A cancelled query showed as running for that second.
 

@@ -148,6 +148,7 @@ impl Tokens {
         let NewToken { user, administrator, groups, valid_seconds } = request;
         let copy = self.copy_as_of(Instant::now()).await?;
         if let Some(earlier) = copy.by_id.get(&secret.hash()[..ID_LENGTH]) {
+            self.add_to_ledger(earlier).await;
             return Ok(IssuedToken {
                 token: earlier.token.clone(),
                 secret: secret.reveal().into(),
@@ -216,12 +217,16 @@ impl Tokens {
         let deletions = forgotten.iter().map(delete).collect();
         self.write(&entry, vec![entry.is_new()], deletions).await?;
         if !entry.token.signed_on {
-            let issued =
-                TokenEntry { entry: entry.clone(), issued_unix_milliseconds: unix_milliseconds() };
-            self.ledger.add(ledger::Entry::Token(issued.into())).await;
+            self.add_to_ledger(&entry).await;
         }
         self.catalog.leave_mark_soon();
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
+    }
+
+    async fn add_to_ledger(&self, entry: &Entry) {
+        let issued =
+            TokenEntry { entry: entry.clone(), issued_unix_milliseconds: unix_milliseconds() };
+        self.ledger.add(ledger::Entry::Token(issued.into())).await;
     }
 
     /// Enters a token that etcd has lost. Any revocation in the store overrides it, as it does a backup's.

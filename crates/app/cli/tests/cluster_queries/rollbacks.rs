@@ -76,11 +76,10 @@ async fn sign_on_as(
     })
 }
 
-async fn await_ledger(etcd: &Etcd, token: &str) {
+async fn await_ledger(etcd: &Etcd, id: &str) {
     let receipts = async || etcd.list("/contrail/ledger/").await.unwrap_or_default();
-    let is_stored =
-        async || receipts().await.iter().any(|it| it.value_str().unwrap().contains(token));
-    eventually("the store has the token", is_stored).await;
+    let is_stored = async || receipts().await.iter().any(|it| it.value_str().unwrap().contains(id));
+    eventually("the store has its entry", is_stored).await;
 }
 
 /// A node remembers the revocations that it has seen, and its successor has seen none.
@@ -332,4 +331,25 @@ async fn an_acknowledged_query_outlasts_a_rollback_of_all_of_etcd() {
         assert_answer(&site.client, &query, &echo(1).1).await;
         assert!(etcd.get(contrail_etcd::LOST_KEY).await.unwrap().is_some(), "it went unnoticed");
     }
+    a_query_that_only_a_repeat_has_acknowledged_reaches_the_ledger(&site, &etcd, &recording).await;
+}
+
+async fn a_query_that_only_a_repeat_has_acknowledged_reaches_the_ledger(
+    site: &Site,
+    etcd: &Etcd,
+    recording: &str,
+) {
+    let submit = async || site.client.submit_once(recording, &echo(1).0, "key").await.unwrap().id;
+    let model = ended(&site.client, &submit().await).await.id;
+    let record = etcd.get(&format!("/contrail/queries/{model}")).await.unwrap().unwrap();
+    // As if a node had died right after its commit.
+    let (id, fields) =
+        (format!("{}0000", &model[..28]), record.json::<serde_json::Value>().unwrap());
+    let commit = [
+        TxnOp::put(format!("/contrail/queries/{id}"), record.value(), None),
+        TxnOp::put(fields["idempotency_key"].as_str().unwrap(), json!(id).to_string(), None),
+    ];
+    etcd.txn(Txn::new().and_then(commit)).await.unwrap();
+    assert_eq!(submit().await, id);
+    await_ledger(etcd, &id).await;
 }

@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use contrail_api::ApiError;
 use contrail_catalog::Catalog;
 use contrail_etcd::{Compare, CompareOp, Etcd, GetOptions, LOST_KEY, Txn, TxnOp};
@@ -20,8 +21,10 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::shares::{self, BytesByUser};
 use super::{Entry, Ledger, Round};
 use crate::queries::{Retention, restore_jobs};
 use crate::stored::{decode, encode, unavailable};
@@ -29,7 +32,7 @@ use crate::tokens::Tokens;
 
 /// The store's folder of rounds.
 const FOLDER: &str = "ledger";
-/// `ROUND`: the subjects of its entries. Backups have these keys.
+/// `ROUND`: a [`Receipt`]. Backups have these keys.
 const RECEIPTS: &str = "/contrail/ledger/";
 /// Exists while etcd takes entries. No backup has it, so an etcd that was emptied lacks it.
 const OPEN_KEY: &str = "/contrail/catalog/ledger-open";
@@ -40,7 +43,9 @@ const OPENER_KEY: &str = "/contrail/catalog/ledger-opener";
 const STORING_INTERVAL: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const PRUNING_INTERVAL: Duration = Duration::from_secs(60);
-/// This finds the rounds that a rebuild could not read, and those whose nodes died before their receipts.
+/// While some round cannot be read.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// This finds the rounds whose nodes died before their receipts.
 const CATCH_UP_INTERVAL: Duration = Duration::from_secs(600);
 const ROUNDS_AT_ONCE: usize = 8;
 const ENTERED_BYTES_AT_ONCE: usize = 2 << 20;
@@ -54,6 +59,12 @@ pub(crate) struct Keeper {
     pub(crate) etcd: Etcd,
     pub(crate) tokens: Arc<Tokens>,
     pub(crate) limits: Limits,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    subjects: BTreeSet<String>,
+    bytes: BytesByUser,
 }
 
 /// A condition of every write that enters something.
@@ -93,34 +104,50 @@ impl Keeper {
 
     /// Gives an etcd that is open each round of the store for which it has no receipt.
     pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
+        self.enter_missing(Retention::of(&self.limits).after_loss()).await
+    }
+
+    async fn enter_missing(&self, retention: Retention) -> Result<(), ApiError> {
         if !self.has(OPEN_KEY).await? {
             return Ok(());
         }
-        let mut changes = self.enter_stored(self.rounds_without_receipts().await?).await?;
-        changes.push(TxnOp::put(OPEN_KEY, "", None));
+        let names = self.rounds_without_receipts().await?;
+        let (count, mut changes) = (names.len(), self.enter_stored(names, retention).await?);
+        changes.push(TxnOp::put(OPEN_KEY, if changes.len() < count { BEHIND } else { "" }, None));
         for some in changes.chunks(KEYS_AT_ONCE) {
             self.write(Txn::new().when([is_open()]).and_then(some)).await?;
         }
         Ok(())
     }
 
-    /// Deletes the rounds whose subjects have all expired.
+    /// Takes the entries of all that has expired out of the store, and counts the rest.
     pub(crate) async fn prune(&self) -> Result<(), ApiError> {
         let receipts = self.etcd.list_in_pages(RECEIPTS, RECEIPTS_PER_PAGE).await;
-        let (mut keys_by_prefix, mut expired) = (HashMap::new(), Vec::new());
-        for receipt in receipts.map_err(unavailable)? {
+        let (mut keys_by_prefix, mut outdated, mut count) =
+            (HashMap::new(), Vec::new(), BytesByUser::new());
+        for found in receipts.map_err(unavailable)? {
             // A round whose receipt is damaged is entered again, and so gets a new one.
-            let Ok(subjects) = decode::<Vec<String>>(&receipt) else {
-                self.write(Txn::new().and_then([TxnOp::delete(receipt.key(), None)])).await?;
+            let Ok(Receipt { subjects, bytes }) = decode(&found) else {
+                self.write(Txn::new().and_then([TxnOp::delete(found.key(), None)])).await?;
                 continue;
             };
-            if !self.has_any(&subjects, &mut keys_by_prefix).await? {
-                expired
-                    .push(String::from_utf8_lossy(&receipt.key()[RECEIPTS.len()..]).into_owned());
+            let left = self.present_among(&subjects, &mut keys_by_prefix).await?;
+            if !left.is_empty() {
+                shares::add_up(&mut count, &bytes);
+            }
+            if left.len() < subjects.len().max(1) {
+                outdated.push((
+                    String::from_utf8_lossy(&found.key()[RECEIPTS.len()..]).into_owned(),
+                    left,
+                ));
             }
         }
-        let deletions = stream::iter(expired).map(|name| self.delete(name));
-        deletions.buffer_unordered(ROUNDS_AT_ONCE).try_collect().await
+        // The oldest first, so that a job's beginning goes before its end.
+        let cuts = stream::iter(outdated).map(|(name, left)| self.cut_down(name, left));
+        // One round that cannot be read, or written in a full store, must not keep the others.
+        let outcomes: Vec<_> = cuts.buffered(ROUNDS_AT_ONCE).collect().await;
+        self.write(Txn::new().and_then([shares::note_count(&count)])).await?;
+        outcomes.into_iter().collect()
     }
 
     async fn keep_storing(&self) {
@@ -147,16 +174,17 @@ impl Keeper {
 
     /// Only the first node does this.
     async fn keep_house(&self, roster: &Roster) {
-        let (mut caught_up_at, mut pruned_at) = (Instant::now(), Instant::now());
+        let [mut retry_at, mut caught_up_at, mut pruned_at] = [Instant::now(); 3];
         loop {
             let chores = async {
                 let Some(open) = self.etcd.get(OPEN_KEY).await.map_err(unavailable)? else {
                     return if self.has(LOST_KEY).await? { Ok(()) } else { self.open().await };
                 };
-                if open.value() == BEHIND.as_bytes() || caught_up_at.elapsed() > CATCH_UP_INTERVAL {
+                let is_behind = open.value() == BEHIND.as_bytes() && Instant::now() >= retry_at;
+                if is_behind || caught_up_at.elapsed() > CATCH_UP_INTERVAL {
                     self.catalog.check_etcd().await.map_err(unavailable)?;
-                    self.catch_up().await?;
-                    caught_up_at = Instant::now();
+                    self.enter_missing(Retention::of(&self.limits)).await?;
+                    (caught_up_at, retry_at) = (Instant::now(), Instant::now() + RETRY_INTERVAL);
                 } else if pruned_at.elapsed() > PRUNING_INTERVAL {
                     pruned_at = Instant::now();
                     self.prune().await?;
@@ -183,9 +211,16 @@ impl Keeper {
         };
         // A damaged copy of a round that is stored already must not replace it.
         let name = format!("{:016x}-{:.16}", round.id.0, blake3::hash(&text).to_hex());
-        let entries = Entry::all_in(&text);
-        self.catalog.answer_store().put(&path_of(&name), text.into()).await.map_err(unavailable)?;
+        let store_bytes = self.catalog.space().await.map_or(u64::MAX, |space| space.capacity_bytes);
+        let entries =
+            self.ledger.shares.admit(&self.etcd, store_bytes, Entry::all_in(&text)).await?;
+        if entries.is_empty() {
+            self.ledger.remove(round.id);
+            return Ok(());
+        }
+        self.put(&name, &entries).await?;
         self.catalog.leave_mark().await.map_err(unavailable)?;
+        self.ledger.shares.add(&shares::bytes_of(&entries));
         if self.has(OPEN_KEY).await? {
             let receipt = receipt_for(&name, &entries);
             self.enter(entries, Retention::of(&self.limits)).await?;
@@ -217,10 +252,13 @@ impl Keeper {
     }
 
     /// Gives the receipts of the rounds that could be read. One that cannot must not hold up a rebuild.
-    async fn enter_stored(&self, names: BTreeSet<String>) -> Result<Vec<TxnOp>, ApiError> {
-        let (retention, store) = (Retention::of(&self.limits), &self.catalog.answer_store());
+    async fn enter_stored(
+        &self,
+        names: BTreeSet<String>,
+        retention: Retention,
+    ) -> Result<Vec<TxnOp>, ApiError> {
         let read = |name: String| async move {
-            let text = async { store.get(&path_of(&name)).await?.bytes().await }.await;
+            let text = self.get(&name).await;
             let report =
                 |error: &_| tracing::warn!(%error, "cannot read a round of the ledger yet");
             Some((name, text.inspect_err(report).ok()?))
@@ -248,7 +286,7 @@ impl Keeper {
             }
         }
         self.enter(entries, retention).await?;
-        self.enter(running.into_values().collect(), Retention { count: None, ..retention }).await?;
+        self.enter(running.into_values().collect(), retention).await?;
         Ok(receipts)
     }
 
@@ -263,35 +301,57 @@ impl Keeper {
         restore_jobs(&self.etcd, jobs, retention).await
     }
 
-    async fn delete(&self, name: String) -> Result<(), ApiError> {
+    /// Leaves a round only the entries of these subjects.
+    async fn cut_down(&self, name: String, left: BTreeSet<String>) -> Result<(), ApiError> {
         // An etcd that has gone back since the receipt was read lacks the subjects for that reason.
-        let receipt = format!("{RECEIPTS}{name}");
-        if !self.has(&receipt).await? {
+        let key = format!("{RECEIPTS}{name}");
+        if !self.has(&key).await? {
             return Ok(());
         }
-        match self.catalog.answer_store().delete(&path_of(&name)).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => {
-                self.write(Txn::new().and_then([TxnOp::delete(receipt, None)])).await
+        let outcome = match left.is_empty() {
+            true => self.catalog.answer_store().delete(&path_of(&name)).await.map(|()| None),
+            false => self.get(&name).await.map(Some),
+        };
+        let change = match outcome {
+            Ok(Some(text)) => {
+                let mut entries = Entry::all_in(&text);
+                entries.retain(|entry| left.contains(&entry.subject()));
+                self.put(&name, &entries).await?;
+                receipt_for(&name, &entries)
             }
-            Err(error) => Err(unavailable(error)),
-        }
+            Ok(None) | Err(object_store::Error::NotFound { .. }) => TxnOp::delete(&*key, None),
+            Err(error) => return Err(unavailable(error)),
+        };
+        self.write(
+            Txn::new().when([Compare::version(key, CompareOp::Greater, 0)]).and_then([change]),
+        )
+        .await
+    }
+
+    async fn get(&self, name: &str) -> object_store::Result<Bytes> {
+        self.catalog.answer_store().get(&path_of(name)).await?.bytes().await
+    }
+
+    async fn put(&self, name: &str, entries: &[Entry]) -> Result<(), ApiError> {
+        let (store, text) = (self.catalog.owed_answer_store(), Entry::text_of(entries));
+        store.put(&path_of(name), text.into()).await.map(drop).map_err(unavailable)
     }
 
     /// `listed` keeps the names below each prefix that has been read.
-    async fn has_any(
+    async fn present_among(
         &self,
-        keys: &[String],
+        keys: &BTreeSet<String>,
         listed: &mut HashMap<String, HashSet<String>>,
-    ) -> Result<bool, ApiError> {
-        for (prefix, name) in keys.iter().filter_map(|key| key.rsplit_once('/')) {
+    ) -> Result<BTreeSet<String>, ApiError> {
+        let mut present = BTreeSet::new();
+        for key in keys {
+            let Some((prefix, name)) = key.rsplit_once('/') else { continue };
             if !listed.contains_key(prefix) {
                 listed.insert(prefix.into(), self.names_under(&format!("{prefix}/")).await?);
             }
-            if listed[prefix].contains(name) {
-                return Ok(true);
-            }
+            present.extend(listed[prefix].contains(name).then(|| key.clone()));
         }
-        Ok(false)
+        Ok(present)
     }
 
     async fn names_under(&self, prefix: &str) -> Result<HashSet<String>, ApiError> {

@@ -8,6 +8,7 @@
 //! if its subject has expired. So no entry needs to be entered exactly once, or in order.
 
 mod keeper;
+mod shares;
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,16 +17,19 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
+use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 pub(crate) use self::keeper::{Keeper, is_open};
+use self::shares::Shares;
+use crate::access::REMEMBERED_MAX;
 use crate::queries::{JobEntry, unix_milliseconds};
 use crate::spool::{RoundId, Spool, line_of, sound_lines};
 use crate::stored::encode;
 use crate::tokens::TokenEntry;
 
-/// A round is one object, which stays until all its subjects have expired. So it must not be large.
+/// A round is one object, which is written again when some of its subjects have expired.
 const ROUND_BYTES: usize = 256 << 10;
 /// These reach the store even if the disk fails. Further ones wait on the disk alone.
 const ROUNDS_IN_MEMORY_MAX: usize = 16;
@@ -44,6 +48,9 @@ pub(crate) enum Entry {
 pub(crate) struct Ledger {
     spool: Spool,
     rounds: Mutex<Rounds>,
+    shares: Shares,
+    /// The hashes of the entries that repeated requests have added.
+    repeats: Cache<blake3::Hash, ()>,
 }
 
 #[derive(Default)]
@@ -65,13 +72,25 @@ impl Ledger {
         let (spool, mut inherited) = Spool::open(folder);
         inherited.sort();
         let closed = inherited.into_iter().map(|id| Round { id, text: None }).collect();
-        Ledger { spool, rounds: Mutex::new(Rounds { open: None, closed }) }
+        Ledger {
+            spool,
+            rounds: Mutex::new(Rounds { open: None, closed }),
+            shares: Shares::default(),
+            repeats: Cache::new(REMEMBERED_MAX),
+        }
     }
 
     /// Returns once the entry would outlive this process.
     pub(crate) async fn add(&self, entry: Entry) {
         self.append(&encode(&entry));
         self.spool.confirm().await;
+    }
+
+    /// For a repeated request, since the first may have ended between its commit and its entry.
+    pub(crate) async fn add_once(&self, entry: Entry) {
+        if self.repeats.entry(blake3::hash(&encode(&entry))).or_default().is_fresh() {
+            self.add(entry).await;
+        }
     }
 
     fn append(&self, json: &[u8]) {
@@ -144,6 +163,18 @@ impl Entry {
     /// Less those whose lines are damaged.
     fn all_in(text: &[u8]) -> Vec<Entry> {
         sound_lines(text).flat_map(serde_json::from_str).collect()
+    }
+
+    fn text_of(entries: &[Entry]) -> Vec<u8> {
+        entries.iter().flat_map(|entry| line_of(&encode(entry))).collect()
+    }
+
+    /// The user whose share it takes. An administrator has none.
+    fn payer(&self) -> Option<&str> {
+        match self {
+            Entry::Job(job) => job.payer(),
+            Entry::Token(_) => None,
+        }
     }
 
     /// The key in etcd that exists until the entry is no longer needed.

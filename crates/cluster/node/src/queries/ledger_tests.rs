@@ -11,7 +11,7 @@ use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Peer, PeerId};
 use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
-use contrail_settings::{Durability, NodeSettings};
+use contrail_settings::{Durability, NodeSettings, SPACE_REPORTS_PREFIX, SpaceReport};
 use futures::StreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
@@ -131,7 +131,7 @@ impl Node {
         let describe =
             |it: &KeyValue| format!("{} {}", it.key_str().unwrap(), it.value().escape_ascii());
         let mut contents = Vec::from_iter(self.snapshot().await.iter().map(describe));
-        let others = ["/owners/", "/ledger/", "/catalog/marks/", "/newest-mark"];
+        let others = ["/owners/", "/ledger/", "/catalog/marks/", "/newest-mark", "/store/"];
         contents.retain(|entry| !others.iter().any(|other| entry.contains(other)));
         contents
     }
@@ -212,6 +212,54 @@ async fn an_expired_query_stays_gone_and_a_round_goes_with_its_last_query() {
     node.keeper.prune().await.unwrap();
     assert_eq!(node.store.list(Some(&"ledger".into())).count().await, 0);
     assert!(node.keeper.etcd.list("/contrail/ledger/").await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_has_expired_does_not_run_again_though_its_beginning_shared_a_round() {
+    let node = Node::of_new_cluster().await;
+    let snapshot = node.snapshot().await;
+    let (kept, cancelled) = (node.ask("kept").await.id, node.ask("cancelled").await.id);
+    node.keeper.store_waiting().await.unwrap();
+    node.cancel(cancelled).await;
+    node.keeper.store_waiting().await.unwrap();
+    node.expire(cancelled).await;
+    node.keeper.prune().await.unwrap();
+    node.roll_back(&snapshot).await;
+    node.keeper.catch_up().await.unwrap();
+    assert_eq!(node.state(kept).await, Ok(QueryState::Running));
+    assert_eq!(node.state(cancelled).await, Err(ErrorCode::UnknownQuery));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_ends_before_older_ones_come_back_displaces_none_and_expires_last() {
+    let mut node = Node::of_new_cluster().await;
+    node.keeper.limits.queries_kept = 1;
+    let snapshot = node.snapshot().await;
+    let old = node.answer(&node.ask("old").await).await;
+    node.keeper.store_waiting().await.unwrap();
+    node.roll_back(&snapshot).await;
+    node.write(TxnOp::delete("/contrail/catalog/ledger-open", None)).await;
+    node.answer(&node.ask("new").await).await;
+    node.keeper.store_waiting().await.unwrap();
+    node.open().await;
+    assert_eq!(node.query_store.expired(0, 1).await.unwrap(), [old]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_users_entries_take_only_a_share_of_the_store() {
+    let node = Node::of_new_cluster().await;
+    let report = serde_json::json!(SpaceReport { size_bytes: 500 << 20, used_bytes: 0, copies: 1 });
+    node.write(TxnOp::put(format!("{SPACE_REPORTS_PREFIX}test"), report.to_string(), None)).await;
+    eventually(async || node.keeper.catalog.space().await.is_some()).await;
+    let (query, stored) =
+        (node.ask("key").await, StoredAnswer { index: vec![0; 1 << 20], packed_bytes: 0 });
+    for _ in 0..20 {
+        node.query_store.add_to_ledger(query.id, &query.record, Some(&stored)).await;
+        node.keeper.store_waiting().await.unwrap();
+    }
+    let objects: Vec<_> = node.store.list(Some(&"ledger".into())).collect().await;
+    let bytes: u64 = objects.into_iter().map(|object| object.unwrap().size).sum();
+    assert!((10 << 20..12 << 20).contains(&bytes), "{bytes}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -238,6 +238,7 @@ impl Queries {
                 return Err(ApiError::new(ErrorCode::Forbidden, refusal));
             }
             let Some(record) = record.cancelled_by(&token.user, progress) else {
+                self.query_store.confirm_in_ledger(&snapshot).await;
                 return Ok(record.status(id));
             };
             if self.query_store.overrule(&snapshot, &record).await? {

@@ -250,7 +250,9 @@ impl Queries {
         if matches!(record.job, Job::Link(_)) && !record.share.is_unasked {
             self.query_store.join_link(earlier, record).await?;
         }
-        self.query_store.read(earlier).await?.record.status_for_repeat(earlier, record)
+        let saved = self.query_store.read(earlier).await?;
+        self.query_store.confirm_in_ledger(&saved).await;
+        saved.record.status_for_repeat(earlier, record)
     }
 }
 

@@ -12,7 +12,10 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::keys::{QUERIES, ended_prefix, id_in, key, large_prefix};
-use super::{QueryStore, RECORDS_PER_READ, StoredAnswer, disown, end, is_large, put_answer, start};
+use super::{
+    QuerySnapshot, QueryStore, RECORDS_PER_READ, StoredAnswer, disown, end, is_large, put_answer,
+    start,
+};
 use crate::ledger::{self, Entry};
 use crate::metrics::QueryMetrics;
 use crate::queries::record::{Job, Record, unix_milliseconds};
@@ -32,9 +35,11 @@ pub(crate) struct JobEntry {
 /// Tells a job that has expired from one that etcd has lost.
 #[derive(Clone, Copy)]
 pub(crate) struct Retention {
-    pub(crate) milliseconds: u64,
+    milliseconds: u64,
     /// A job has expired once so many more have ended.
-    pub(crate) count: Option<u64>,
+    count: u64,
+    /// Then etcd's revisions do not say which jobs ended last, and must be put in order again.
+    is_after_loss: bool,
 }
 
 /// Brings each job up to its furthest entry, unless it has expired.
@@ -44,7 +49,7 @@ pub(crate) async fn restore_jobs(
     retention: Retention,
 ) -> Result<(), ApiError> {
     let query_store = QueryStore::new(etcd.clone(), QueryMetrics::default().failed);
-    entries.sort_by_key(|entry| (entry.id, Reverse(rank(&entry.record))));
+    entries.sort_by_key(|entry| (entry.id, Reverse((rank(&entry.record), entry.packed_bytes))));
     entries.dedup_by_key(|entry| entry.id);
     entries.sort_by_key(|entry| (!entry.has_ended(), last_time(&entry.record)));
     let mut horizons = HashMap::new();
@@ -70,18 +75,43 @@ pub(crate) async fn restore_jobs(
             }
         }
         try_join_all(queries).await?;
+        if retention.is_after_loss {
+            query_store
+                .txn(Txn::new().and_then(Vec::from_iter(saved.iter().map(expire_last))))
+                .await?;
+        }
     }
     Ok(())
+}
+
+/// A job that ended between etcd's loss and its restore is newer than all that came back.
+fn expire_last(saved: &QuerySnapshot) -> TxnOp {
+    let ended = key(ended_prefix(&saved.record), saved.id);
+    let has_ended = Compare::version(&*ended, CompareOp::Greater, 0);
+    TxnOp::txn(Txn::new().when([has_ended]).and_then([TxnOp::put(
+        ended,
+        &*saved.record.user,
+        None,
+    )]))
 }
 
 impl Retention {
     pub(crate) fn of(limits: &Limits) -> Retention {
         let milliseconds = limits.query_retention_seconds.saturating_mul(1000);
-        Retention { milliseconds, count: Some(limits.queries_kept) }
+        Retention { milliseconds, count: limits.queries_kept, is_after_loss: false }
+    }
+
+    pub(crate) fn after_loss(self) -> Retention {
+        Retention { is_after_loss: true, ..self }
     }
 }
 
 impl JobEntry {
+    /// `None` for an administrator.
+    pub(crate) fn payer(&self) -> Option<&str> {
+        (!self.record.by_administrator).then_some(&self.record.user)
+    }
+
     pub(crate) fn key(&self) -> String {
         key(QUERIES, self.id)
     }
@@ -109,11 +139,21 @@ impl QueryStore {
         ledger.add(Entry::Job(entry.into())).await;
     }
 
+    /// Call it before a repeated request is answered from what etcd has.
+    pub(in crate::queries) async fn confirm_in_ledger(&self, saved: &QuerySnapshot) {
+        let Some(ledger) = &self.ledger else { return };
+        let index = (!saved.index.is_empty()).then(|| BASE64_STANDARD.encode(&saved.index));
+        let entry = JobEntry { id: saved.id, record: saved.record.clone(), index, packed_bytes: 0 };
+        ledger.add_once(Entry::Job(entry.into())).await;
+    }
+
     /// The time up to which a job that is listed under `ended` may have expired.
     async fn expired_until(&self, ended: &str, retention: Retention) -> Result<u64, ApiError> {
         let by_age = unix_milliseconds().saturating_sub(retention.milliseconds);
-        let count = self.count(ended).await?;
-        let Some(kept) = retention.count.filter(|&kept| kept <= count) else { return Ok(by_age) };
+        let (count, kept) = (self.count(ended).await?, retention.count);
+        if retention.is_after_loss || count < kept {
+            return Ok(by_age);
+        }
         let oldest = GetOptions::new().with_prefix().with_limit((count - kept + 1) as i64);
         let oldest = oldest.with_keys_only().with_sort(SortTarget::Mod, SortOrder::Ascend);
         let oldest = self.etcd.range(ended, oldest).await.map_err(unavailable)?;
