@@ -12,3 +12,4 @@ A token can still come later, from the disk of a node that was away. It then com
 **Cost.** Requests get 503 during a restore, and for some seconds after it. That last rule compares two nodes' clocks, and may revoke a token that nobody meant.
 
 **Tests.** `nobody_gains_or_loses_access_in_any_order_of_a_restores_steps` demands a later token in the first list. `a_token_that_a_revocation_of_its_user_has_missed_comes_back_revoked`.
+The first had also failed once in the whole suite, with `restore` refused. Its etcd was emptied by a list and then a deletion, and the likely cause is that a node opened the ledger in between. Those keys now go by their prefixes.

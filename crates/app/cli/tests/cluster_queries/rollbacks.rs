@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use contrail_api::{ClaimChoice, ErrorCode, QueryState, SignOnGrant, SignOnOutcome};
 use contrail_client::Client;
-use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, DeleteOptions, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use object_store::memory::InMemory;
 use serde_json::json;
@@ -48,6 +48,14 @@ impl Snapshot {
         let mut changes =
             Vec::from_iter(later.iter().map(|entry| TxnOp::delete(entry.key(), None)));
         changes.extend(self.0.iter().map(|entry| TxnOp::put(entry.key(), entry.value(), None)));
+        if self.0.is_empty() {
+            // Nodes write these at any moment, so some may have come since the list was read.
+            let prefixes =
+                ["/contrail/catalog/ledger-", "/contrail/catalog/marks/", "/contrail/ledger/"];
+            changes.extend(
+                prefixes.map(|it| TxnOp::delete(it, Some(DeleteOptions::new().with_prefix()))),
+            );
+        }
         // A late repeat of this write does nothing.
         let once = format!("/restored/{}", rand::random::<u64>());
         changes.push(TxnOp::put(&*once, "", None));
@@ -107,7 +115,10 @@ async fn the_first_list_after_a_rollback_or_a_loss_of_etcd_is_whole() {
         assert_eq!(site.client.recordings().await.unwrap(), acknowledged);
         let state =
             async || site.client.status(&query).await.map(|it| it.state).map_err(|it| it.code());
-        eventually("the query is as expected", async || state().await == expected).await;
+        if expected.is_ok() {
+            eventually("the node has entered its round", async || state().await == expected).await;
+        }
+        assert_eq!(state().await, expected);
     }
 
     let snapshot = Snapshot::take(&etcd).await;

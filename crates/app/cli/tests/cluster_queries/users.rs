@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::access::connect_to_etcd;
 use crate::api::{code, get};
-use crate::harness::{Site, echo, ended, eventually};
-use crate::outages::stream_with_rows;
+use crate::harness::{Site, echo, ended, eventually, within_limit};
+use crate::outages::{sends_reader_away, stream_with_rows};
 use crate::strangers::trusting;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -88,7 +88,11 @@ async fn a_repeated_request_issues_one_token_which_no_other_administrator_can_ge
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_querys_readers_follow_its_claims_and_a_node_without_etcd_sends_them_nothing() {
-    let site = Site::with_settings(1, |settings| settings.access.default_readers.clear()).await;
+    let site = Site::with_settings(1, |settings| {
+        settings.access.default_readers.clear();
+        settings.limits.client_timeout_seconds = 3600;
+    })
+    .await;
     // A node remembers for two seconds whom it has let in, by the token.
     let bob = async || site.through_as(0, &site.token_for("bob").await.secret);
     let share = async |id: &str, claim: &str, readers: &[String]| {
@@ -135,9 +139,13 @@ async fn a_stream_stands_still_without_etcd(site: &Site) {
     let impatient = site.through(0).with_retry_timeout(Duration::ZERO);
     eventually("the node misses etcd", async || impatient.session().await.is_err()).await;
     sleep(Duration::from_secs(3)).await;
-    let rest = timeout(Duration::from_secs(10), unread.text()).await;
-    assert!(
-        !matches!(rest, Ok(Ok(rest)) if rest.contains("2099999")),
-        "it went on to its last row"
-    );
+    let mut reading = std::pin::pin!(unread.text());
+    if let Ok(rest) = timeout(Duration::from_secs(10), &mut reading).await {
+        // A stall of the store has ended it before etcd went.
+        assert!(sends_reader_away(&rest.unwrap()), "it went on to its last row");
+        return;
+    }
+    site.on(&["etcd-0", "etcd-1", "etcd-2"], TestCluster::resume);
+    let rest = within_limit("the stream goes on", reading).await.unwrap();
+    assert!(rest.contains("2099999") || sends_reader_away(&rest));
 }
