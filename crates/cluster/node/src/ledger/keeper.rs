@@ -378,5 +378,9 @@ fn path_of(round: &str) -> Path {
 
 fn receipt_for(round: &str, entries: &[Entry]) -> TxnOp {
     let subjects = BTreeSet::from_iter(entries.iter().map(Entry::subject));
-    TxnOp::put(format!("{RECEIPTS}{round}"), encode(&subjects), None)
+    TxnOp::put(
+        format!("{RECEIPTS}{round}"),
+        encode(&Receipt { subjects, bytes: shares::bytes_of(entries) }),
+        None,
+    )
 }

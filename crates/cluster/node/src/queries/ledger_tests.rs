@@ -241,7 +241,9 @@ async fn a_query_that_ends_before_older_ones_come_back_displaces_none_and_expire
     node.write(TxnOp::delete("/contrail/catalog/ledger-open", None)).await;
     node.answer(&node.ask("new").await).await;
     node.keeper.store_waiting().await.unwrap();
-    node.open().await;
+    // As `restore` does at its end.
+    node.write(TxnOp::put("/contrail/catalog/ledger-open", "", None)).await;
+    node.keeper.catch_up().await.unwrap();
     assert_eq!(node.query_store.expired(0, 1).await.unwrap(), [old]);
 }
 
