@@ -8,4 +8,6 @@
 
 Deleting the whole graph would have been simpler, but its verdict would go too, and the run be linked in vain again and again.
 
+**What is left.** As in a graph that grows, the last volume stays, and so do the segments since the last snapshot of the names. They go with the whole span.
+
 **Test.** `a_graph_that_goes_no_further_loses_what_has_expired`.

@@ -15,4 +15,4 @@ The two kinds share `Lease`, and not their transactions. A coordinator is fenced
 
 **Cost.** One renewal every 500 ms for each followed run.
 
-**Tests.** `an_ownership_without_a_follower_ends_though_its_node_follows_another_run`, `of_two_followers_the_first_to_publish_keeps_the_stream_though_its_lease_has_lapsed`.
+**Tests.** `an_ownership_without_a_follower_ends_though_its_node_follows_another_run`, `of_two_followers_the_first_to_publish_keeps_the_stream_though_its_lease_has_lapsed`, `followers_that_race_leave_one_whole_graph`.

@@ -23,6 +23,8 @@ use crate::stored::unavailable;
 const LINK_PAUSES: [u64; 4] = [20, 40, 80, 110];
 /// How long linking that was refused waits before it asks again.
 const BUSY_PAUSE: Duration = Duration::from_secs(5);
+/// With that pause, these outlast five minutes without etcd.
+const ANNOUNCEMENTS_MAX: usize = 60;
 /// Graphs are outdated only by an upgrade, and a look costs a request for each policy of each recording.
 const OUTDATED_GRAPHS_PERIOD: Duration = Duration::from_secs(3600);
 const OUTDATED_GRAPHS_KEY: &str = "/contrail/graphs/cleaner";
@@ -44,10 +46,8 @@ impl AwaitedLinks {
 
 /// Under the policies that the settings name. If this fails, the first query links the recording.
 pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, entry: Entry) {
-    match node.streams.announce_saved(&entry).await {
-        Ok(false) => {}
-        Ok(true) => return,
-        Err(error) => return tracing::info!(%error, "cannot announce a saved recording"),
+    if is_left_to_a_follower(&node, &entry).await != Some(false) {
+        return;
     }
     let link = async {
         for &policy in &node.link_on_upload {
@@ -55,6 +55,18 @@ pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, entry: Entry) {
         }
     };
     node.awaited_links.unless_awaited(&token.user, entry.length.id, link).await;
+}
+
+/// `None` if etcd keeps not saying.
+async fn is_left_to_a_follower(node: &Node, entry: &Entry) -> Option<bool> {
+    for _ in 0..ANNOUNCEMENTS_MAX {
+        match node.streams.announce_saved(entry).await {
+            Ok(is_of_run) => return Some(is_of_run),
+            Err(error) => tracing::info!(%error, "cannot announce a saved recording"),
+        }
+        sleep(BUSY_PAUSE).await;
+    }
+    None
 }
 
 async fn link_when_there_is_room(node: &Node, token: &Token, id: RecordingId, policy: Policy) {

@@ -879,6 +879,42 @@ fn a_quiet_run_is_followed_within_seconds_on_a_busy_slow_node_and_after_its_loss
     });
 }
 
+#[test]
+fn a_quiet_runs_news_is_linked_ahead_of_the_queries_that_fill_its_only_core() {
+    check(8, |seed| {
+        let (mut cluster, _) = cluster(seed, 1, 1);
+        let mut others = askers(&mut cluster, 4, 0, seconds(10));
+        let followed = question(&spanning(&mut cluster), seed);
+        cluster.follow(&followed, 1 << 20, false);
+        for _ in 0..8 {
+            keep_asking(&mut cluster, &mut others, seconds(3), |_| false);
+            cluster.extend_run(20);
+            let is_linked = |cluster: &Cluster| cluster.follower_lag() == 0;
+            assert!(keep_asking(&mut cluster, &mut others, seconds(2), is_linked), "it waits");
+        }
+        cluster.end_run(DEADLINE);
+        cluster.finish(DEADLINE)
+    });
+}
+
+/// Linking this service takes a core and a half, of eight idle ones. A query about its newest output waits for the graph.
+#[test]
+fn the_graph_of_a_busy_service_stays_within_two_saves_of_it() {
+    const INSTRUCTIONS_PER_SAVE: u64 = 3;
+    let (mut cluster, _) = cluster(1, 2, 4);
+    let run = spanning(&mut cluster);
+    cluster.pace.replay = seconds(3000);
+    cluster.follow(&question(&run, 0), 4, false);
+    cluster.await_follower();
+    open_bug("K45", "queries wait", || {
+        for _ in 0..60 {
+            cluster.extend_run(INSTRUCTIONS_PER_SAVE);
+            cluster.run_for(seconds(3));
+            assert!(cluster.follower_lag() <= 2 * INSTRUCTIONS_PER_SAVE, "queries wait");
+        }
+    });
+}
+
 /// Whether a follower that is three minutes behind comes within one minute of its service, in ten minutes.
 /// Linking that service takes half of the cluster's cores.
 fn follower_catches_up_beside(cold_askers: usize) -> bool {

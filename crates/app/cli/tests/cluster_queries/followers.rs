@@ -28,6 +28,7 @@ use object_store::memory::InMemory;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use tokio::task::block_in_place;
 
+use crate::access::connect_to_etcd;
 use crate::greedy_users::metric;
 use crate::harness::{NodeTask, Site, assert_answer, ended, eventually, oracle};
 use crate::shares::user;
@@ -474,4 +475,39 @@ async fn a_runs_readers_outlast_its_lengths_and_the_owner_of_a_copy_is_none_of_t
         eve.status(&query).await.unwrap_err().code(),
         Some(contrail_api::ErrorCode::Forbidden)
     );
+}
+
+/// Leases are ended as work arrives, until another node has begun beside the follower.
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_that_race_leave_one_whole_graph() {
+    let limits = Limits { epoch_instructions: Some(INSTRUCTIONS / 40), ..Limits::default() };
+    let site = Site::with_limits(3, limits).await;
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    let (etcd, mut run) = (connect_to_etcd(&site).await, GrowingRun::begin(&site).await);
+    for tenths in [2, 4, 6, 8] {
+        let starts = || site.log().matches("following a run").count();
+        let (before, length) = (starts(), run.grow_to(tenths).await);
+        eventually("a rival begins", async || {
+            for owner in etcd.list("/contrail/streams/owners/").await.unwrap_or_default() {
+                _ = etcd.revoke(contrail_etcd::LeaseId(owner.lease())).await;
+            }
+            starts() > before
+        })
+        .await;
+        await_linked(&site, &length, Policy::Table).await;
+    }
+    let whole = run.grow_to(10).await;
+    await_linked(&site, &whole, Policy::Table).await;
+    eventually("the followers are done, and have left one root", async || {
+        let objects = derived_objects(&store).await;
+        let roots = objects.iter().filter(|it| it.location.filename() == Some("manifest"));
+        roots.count() == 1 && follower(&site, Policy::Table).await.unwrap().node.is_none()
+    })
+    .await;
+    for node in 0..3 {
+        site.through(node).empty_caches().await.unwrap();
+    }
+    assert_read_from_graph(&site, &whole, Policy::Table).await;
+    let log = site.log();
+    assert!(!log.contains("linking a run anew") && !log.contains("discarded a damaged graph"));
 }
