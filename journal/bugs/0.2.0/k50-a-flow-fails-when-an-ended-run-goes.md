@@ -1,6 +1,6 @@
 # K50. A flow fails if an ended run is deleted or expires under it
 
-**Mended.** It broke P48, P50 and P111. It was a known issue, found by reading. This also mends the part of K49 in which a stream of flows put off the expiry of a dead run.
+**Mended for a flow that has been saved.** It broke P48, P50 and P111. It was a known issue, found by reading. This also mends the part of K49 in which a stream of flows put off the expiry of a dead run.
 
 **Cause.** A flow pinned only the lengths of unfinished runs. To pin all that it may look into would have kept every recording from being deleted.
 
@@ -8,6 +8,7 @@
 The pins are also listed for the reapers, since a node of 0.2.0 that ends the flow would leave some behind.
 
 **What is left.** Only 20 recordings are checked as the flow is saved. If another is deleted between the choice of the scope and that write, the flow still fails and must be asked again.
+`the_widest_flow_is_not_saved_if_any_of_its_runs_has_just_gone` shows that, and is expected to fail. A successor also still begins a flow again, and its later steps pass no admission.
 
 **Cost.** One key for each recording in a flow's scope, and one write for each later step. What is kept only for a flow that has not reached it counts in nobody's quota.
 

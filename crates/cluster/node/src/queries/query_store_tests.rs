@@ -121,10 +121,13 @@ async fn a_repeated_save_is_recognised_and_revives_nothing() {
     assert_eq!(bench.query_store.running().await.unwrap(), 0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_widest_flow_is_saved_only_with_its_growing_lengths_and_pins_them_until_it_ends() {
-    let (bench, direction) = (Bench::start().await, Direction::Sinks);
-    let length = |number: u32| RecordingId(*blake3::hash(&number.to_le_bytes()).as_bytes());
+fn length(number: u32) -> RecordingId {
+    RecordingId(*blake3::hash(&number.to_le_bytes()).as_bytes())
+}
+
+/// Of its other runs, only that of `length(0)` has ended.
+fn widest_flow() -> Record {
+    let direction = Direction::Sinks;
     let service = |id| Service::new(id, Range::ALL);
     let others = (0..999).map(|number| Service { can_grow: number > 0, ..service(length(number)) });
     let scope =
@@ -132,17 +135,36 @@ async fn the_widest_flow_is_saved_only_with_its_growing_lengths_and_pins_them_un
     let asked = Across { direction, names: None, labels: None, from: None, to: None };
     let across = Some(SavedAcross { asked, scope, claims: Vec::new() }.into());
     let job = Job::Query(Question { across, ..Question::new(RECORDING, Query::default()) });
-    let record = Record::new("ann".into(), idempotency_key("ann", b"key"), job);
+    Record::new("ann".into(), idempotency_key("ann", b"key"), job)
+}
 
+async fn enter_lengths(etcd: &Etcd, numbers: std::ops::Range<u32>) {
+    let enter = |id| TxnOp::put(format!("/contrail/catalog/lengths/{id}/0"), "", None);
+    for batch in Vec::from_iter(numbers.map(length).map(enter)).chunks(128) {
+        etcd.txn(Txn::new().and_then(batch)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_widest_flow_is_not_saved_if_any_of_its_runs_has_just_gone() {
+    let (bench, record) = (Bench::start().await, widest_flow());
+    enter_lengths(&bench.etcd, 1..999).await;
+    let (query_store, owner) = (&bench.query_store, (&bench.peer, &bench.lease().await));
+    let seen = query_store.preconditions(&record).await.unwrap();
+    let outcome = query_store.create(new_id(), &record, owner, &seen).await;
+    let is_refused = outcome.is_err_and(|error| error.message.contains("has just gone"));
+    contrail_testkit::open_bug("K50", "it is saved", || assert!(is_refused, "it is saved"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_widest_flow_is_saved_only_with_its_growing_lengths_and_pins_them_until_it_ends() {
+    let (bench, record) = (Bench::start().await, widest_flow());
     let (seen, lease) =
         (bench.query_store.preconditions(&record).await.unwrap(), bench.lease().await);
     let refusal = bench.query_store.create(new_id(), &record, (&bench.peer, &lease), &seen).await;
     assert_eq!(refusal.unwrap_err().code, ErrorCode::Unavailable);
 
-    let enter = |id| TxnOp::put(format!("/contrail/catalog/lengths/{id}/0"), "", None);
-    for batch in Vec::from_iter((0..999).map(length).map(enter)).chunks(128) {
-        bench.etcd.txn(Txn::new().and_then(batch)).await.unwrap();
-    }
+    enter_lengths(&bench.etcd, 0..999).await;
     let pins = async || bench.etcd.list("/contrail/catalog/pins/").await.unwrap().len();
     let ownership = bench.save(record).await.unwrap();
     assert_eq!(pins().await, 1000);
