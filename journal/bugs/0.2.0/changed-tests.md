@@ -30,3 +30,48 @@ A model that wrote none of these changes read them all, from `b8f591c0` to `ffc0
 
 The five tests that are called looser above were then tightened as the verdicts propose, and another model that wrote none of them read those changes.
 Redis's bound also allows 200 readings a second, for its timers.
+
+## From `b915d2fb` to `494d7c42`
+
+Another reader, who ran nothing. CQ is the tests of cluster queries, and LT those of the launcher. The second and third looser tests were then made strict again. The first stays: one more route needs no token, though it no longer reaches etcd.
+
+| commit | test | change | verdict |
+|---|---|---|---|
+| cafe5c8c, 05069b30 | CQ `strangers.rs` open routes; `access.rs` `OPEN_TO_ALL` | exempt `/v1/keep-alive` | **looser** (1) |
+| 6bbf2e99 | `relay.rs` `orderly_handovers_do_not_make_a_reader_wait…` | deleted, for one in `successors.rs` | **looser** (2) |
+| bf8dbabc | `the_first_list_after_a_rollback…` | query must be back; both cases now `eventually` | stricter for a rollback, **looser** for an emptied etcd (3) |
+| cafe5c8c | `a_large_upload_that_is_refused_halfway…` | room returns only when another writes | looser, rightly: the old demand broke P229; two new tests hold the rest |
+| 6bbf2e99 | `relay.rs`, two others | `Doubts::new(1)` is now `(0)` | as strict |
+| 2c74d157 | `access.rs` `no_number_of_claims_opens…` | upload begins before the query | stricter |
+| ecca9a5d | `a_node_that_is_killed_stores_its_entries…`, `ask_repeatedly` | no excuse for a slow disk; also a failed one | stricter |
+| 4fec96f7 | `holds_but_for_an_outage`, its callers in `graphs.rs`, `followers.rs` | one retry, own node only, no excuse for a late follower | stricter (see 9) |
+| 4fec96f7 | `a_length_that_ends_before_the_newest_begins…`, `GrowingRun` | helper | as strict |
+| 6bbf2e99 | `harness.rs` `parts_in` | skips `beginning`, which is no part | as strict for parts; blind to a leaked `beginning` |
+| 10e3e3f1, e47eea17, 800b1ad2 | `retention.rs`: two tests, `terminate`, `assert_clipped_answer` | constant saves, a probe, more assertions | stricter (see 10) |
+| b594a5fd, ecca9a5d | `a_revoked_token_stays_revoked…`, `nobody_gains_or_loses_access…` | 503; sessions; another order | stricter |
+| bf8dbabc | `an_acknowledged_query_outlasts_a_rollback…` | plain; waits for the ledger | stricter; the window has its own open test |
+| 102126aa, cafe5c8c | `spools.rs`, two | disk full for all threads; checksum dropped in set-up | stricter; as strict |
+| 494d7c42, 573e285a, e47eea17, 3d9fc258 | `upgrades.rs`; two in `users.rs` | more steps; exactly one token | stricter |
+| c5edb362 | `a_client_whose_later_bytes_are_unread…` | plain | stricter |
+| c5edb362 | `a_stalled_client_of_one_thread…before_a_stop` | new, timed workload; still open | same demand, weaker set-up (11) |
+| c5edb362 | `a_reply_that_a_killed_recorder_still_held…` | a second client | as strict, with `…before_a_kill` for the lone client; E7 does not mention it |
+| 102126aa | `a_service_starts_though_the_disk_hangs`; `a_standard_error…` | plain, two modes; helper | stricter; as strict |
+| e504bab2 | LT `bad_sectors.rs`; `etcd/damage.rs` | helpers | as strict |
+| bff41c2e, bdfb0fc7 | `a_write_that_reached_only_two_disks…` empty; old | plain, cure moved; helper | stricter; as strict |
+| bdfb0fc7 | `an_operator_can_give_up_the_groups…` | helper | as strict |
+| 7b2e36a4 | `a_silent_storage_daemon_gets_longer_while…` | grace 10 is the default, so also asks the report timeout | as strict |
+| f6173bac | `the_cut_write_of_a_new_object_is_taken_back` | plain; asks the disks | stricter, with its negative and cluster tests |
+| a65b4bcb | `a_daemon_is_blamed_only_if…` | renamed; a case that demanded the bug is reversed | as strict |
+| 9fda16c4 | `a_restoration_keeps_what_was_written…` | a mark, and an assertion | stricter |
+| 72a6e431, 494d7c42 | `a_live_run_is_a_newcomer…`, `a_silent_run_stays_in_doubt…` | renamed; only proof ends a run | stricter |
+| cafe5c8c | `a_node_that_starts_while_reports_are_missing…` | plain, exact error | stricter |
+| 338ba767 | `the_widest_flow_is_saved…` | 1000 pins, more steps | stricter |
+| cafe5c8c | `a_run_that_goes_on_is_sent_up_to_a_damaged_chunk` | plain; old workload moved to `a_checkpoint_is_made_again…` | stricter |
+| cafe5c8c | `an_idle_recorder_says_that_it_is_refused` | an assertion | stricter |
+| several | `fake_cluster`, `hesitant`, `mock_provider`, engine's `Run`, `task_tests`, audit, token and sign-on tests, `as_on_linux.rs`, `resources.rs`, `classes.cpp` | signatures, new faults | as strict |
+| 4fec96f7 | `a_stream_pauses_if_it_is_damaged_twice…` | moved | as strict |
+| c25a2524 | `a_text_in_any_case…`; `expressions.rs` | moved, plain; new call | stricter; as strict |
+| 72a6e431, 494d7c42 | `flows.rs`: translator, expired start, `follow` | plain; more assertions | stricter |
+| 338ba767, f9c9f6dd | checker's store outages; bench's followers | need a probe's proof; error not swallowed | stricter |
+| 5a7452da, 750cb911 | simulation: Q641; Q640, `shares.rs`, `timing.rs` | plain; helpers, same seeds and limits | stricter; as strict |
+| 63c91d15, 494d7c42, b594a5fd | `check-upgrade`; five specs of the page | only additions | stricter |
