@@ -9,9 +9,11 @@
 **Two attempts failed,** and both were taken back. With at most eight reads under way the refusals ended, but bodies broke off, after 126 MB in 105 s.
 With those reads also on the connection of [W20](w20-results-never-ends.md), one kept losing the race of health checks, whose replies wait behind the chunks on the same link.
 
-**Fix,** at the third attempt (`client/src/downloads.rs`). A body is raced only once no read has got a byte for a second. When its own silence was enough, the script passed, but 550 MB came for 180. A read's time for retries begins again whenever another read has got bytes.
+**Fix,** at the third attempt (`client/src/downloads.rs`). A body is raced only once no read has got a byte for a second. A read's time for retries begins again whenever another read has got bytes.
 With only that, the script had not ended after six minutes, since so many bodies at once kept breaking. So once one has taken 2 s, only four are read at once.
 Reads that have failed twice go on one at a time, and on the connection of W20 once bodies keep breaking. `download` and all else that reads a recording from a cluster share this.
+
+**Left.** The script passes, but takes 442 s where 150 would do, since 546 MB come for 180. Racing a body for its own silence was suspected, but with that it was 550 MB. The cause is not known.
 
 **Cost.** A node that freezes in the middle of a chunk is left a second later.
 
