@@ -1,4 +1,4 @@
-# AS4. A replay that missed a cut was ordered for ever (partly mended)
+# AS4. A replay that missed a cut was ordered for ever (open)
 
 **Found by** `no_mutant_breaks_a_target`, whose mutants had shifted with a new field in the workers' reports.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The mutant gave a job another length, and so the replay a cut. That test's executor ignores cuts. The planner could not use its summary, but saw no failure. An honest executor never does this, though one that its guest has taken over could.
 
-**Fix.** The worker reports such a replay as crashed.
+**An attempt that failed.** The worker reports such a replay as crashed.
 
-**Left.** That did not settle the peer. The replay then crashed again and again on the planner's own node, with no verdict, probably since that awaits an attempt on the other worker, which got none. No time passes in that test, so a real cluster may differ. This was not traced.
+That did not settle the peer: the replay then crashed again and again, with no verdict. A second reader found why. The worker moves `unsealed_from` past the bad summary, so the failed span is empty, and no attempt counts.
+It should stop moving that at the first miss.
 
 **The test was changed.** It is about false messages to an honest node, so its executor now keeps to the cuts, as a real one does. Its seeds and limits are the same. No test has an executor that misses a cut any more.

@@ -75,3 +75,13 @@ Another reader, who ran nothing. CQ is the tests of cluster queries, and LT thos
 | 338ba767, f9c9f6dd | checker's store outages; bench's followers | need a probe's proof; error not swallowed | stricter |
 | 5a7452da, 750cb911 | simulation: Q641; Q640, `shares.rs`, `timing.rs` | plain; helpers, same seeds and limits | stricter; as strict |
 | 63c91d15, 494d7c42, b594a5fd | `check-upgrade`; five specs of the page | only additions | stricter |
+
+## From `494d7c42` to `d68e04c1`
+
+A third reader found most changes stricter or as strict. These are **looser, and not yet restored:**
+
+| test | what it now hides |
+|---|---|
+| `nobody_gains_or_loses_access_in_any_order_of_a_restores_steps` | It drains the ledger before each loss of etcd, which removes the timing in which it once failed. |
+| `runs_that_share_lengths_each_have_their_own_graph`, `a_length_that_begins_before_its_runs_graph_is_not_called_linked_and_can_be_linked` | They wait for the graph, so a first query that waits 30 s and replays would pass. |
+| The test of a stream that stands still without etcd | Its early return no longer checks that the last row is missing. |
