@@ -26,9 +26,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A node goes by the tokens and readers that it has read for this long, so a recovery waits that out.
 const CACHES_EXPIRE_AFTER: Duration = Duration::from_secs(2);
 const FOLDERS_PER_STEP: usize = 512;
-/// How long a recovery waits for a folder on which an otherwise sound store fails.
+/// How long a rebuild waits for a folder on which an otherwise sound store fails.
 const FOLDER_PATIENCE_SECONDS: u64 = 30;
-/// If more folders of one step fail, the fault is the store's, and a recovery waits for that.
+/// If more folders of one step fail, the fault is the store's, and a rebuild waits for that.
 const FAILING_FOLDERS_MAX: usize = 8;
 /// So many writes in different places show that the store is sound.
 const PROBE_COUNT: usize = 32;
@@ -232,14 +232,14 @@ impl Catalog {
         Ok(())
     }
 
-    /// To go on after an interruption ends a recovery with a recording left out. That is right only for
+    /// To go on after an interruption ends a rebuild with a recording left out. That is right only for
     /// a few folders that keep failing in a sound store, which would otherwise hold up all the others.
     async fn check_may_go_on(
         &self,
         job: &mut Job,
         mut interruptions: Vec<(UploadId, Error)>,
     ) -> Result<(), Error> {
-        if !job.is_recovery || interruptions.is_empty() {
+        if interruptions.is_empty() {
             return Ok(());
         }
         let probe = |_| async { self.store.put(&layout::write_probe(), PutPayload::new()).await };

@@ -485,3 +485,19 @@ async fn a_chunk_that_the_store_denies_only_once_is_still_served() {
     assert_eq!(catalog.read_chunk(sample.id, *hash).await.unwrap(), *chunk);
     assert_eq!(*store.denied_once.lock().unwrap(), None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_that_was_asked_for_waits_out_a_passing_failure_of_the_store() {
+    let fixture = Fixture::start().await;
+    let Fixture { catalog, store, .. } = &fixture;
+    let claim = Sample::new(1).claim(catalog, "ada", "one").await.unwrap();
+    *store.failing.lock().unwrap() = Some(claim.folder.to_string());
+    catalog.begin_rebuild().await.unwrap();
+    let _running = run(&new_node(&fixture));
+    let progress = async || catalog.rebuild_progress().await.unwrap();
+    eventually(async || progress().await.obstacle.is_some() || !progress().await.is_running).await;
+
+    *store.failing.lock().unwrap() = None;
+    eventually(async || !progress().await.is_running).await;
+    assert_eq!(catalog.rebuild_findings().await.unwrap().problems, [""; 0]);
+}
