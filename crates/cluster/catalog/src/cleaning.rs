@@ -87,10 +87,11 @@ impl Catalog {
         for prefix in layout::RETIRED {
             self.remove_under(&prefix.into()).await?;
         }
-        if let Some(space) =
-            self.space().await.filter(|space| space.fullness() >= Fullness::NoCaches)
-        {
-            self.evict_derived(space).await?;
+        if let Some(space) = self.space().await {
+            let counted = self.without_stopped_uploads(space).await?;
+            if counted.fullness() >= Fullness::NoCaches {
+                self.evict_derived(counted).await?;
+            }
         }
         Ok(findings)
     }

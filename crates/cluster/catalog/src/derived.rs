@@ -55,10 +55,6 @@ impl Catalog {
                 self.remove(paths).await?;
             }
         }
-        self.is_reclaiming().await
-    }
-
-    pub(crate) async fn is_reclaiming(&self) -> Result<bool, Error> {
         Ok(self.etcd.get(RECLAIMING_KEY).await?.is_some())
     }
 
@@ -72,17 +68,12 @@ impl Catalog {
         if listing.try_any(|object| ready(is_foreign(object.location))).await? {
             return Ok(true);
         }
-        if let Some(space) = self.space().await
-            && !self.uploads_in_the_way(space).await?.is_empty()
-        {
-            return Ok(true);
-        }
         let evicted = self.etcd.get(RECLAIMING_KEY).await?;
         Ok(evicted.is_some_and(|key| is_foreign((*String::from_utf8_lossy(key.value())).into())))
     }
 
     /// Until the reports can show the freed space, etcd has the path that the objects have in common.
-    pub(crate) async fn announce_eviction(&self, paths: &[Path]) -> Result<(), Error> {
+    async fn announce_eviction(&self, paths: &[Path]) -> Result<(), Error> {
         let common = paths.iter().cloned().reduce(|common, path| {
             let pairs = common.parts().zip(path.parts());
             pairs.map_while(|(ours, theirs)| (ours == theirs).then_some(ours)).collect()

@@ -51,6 +51,10 @@ const LARGE_USER_PART: f64 = 0.1;
 /// A user whose uploads are refused may grow by this part of the store, for lengths that let old ones
 /// expire. It is less than any step of [`Fullness`], since only a client's word says what a chunk is for.
 const RESERVE_PART_PER_USER: f64 = 0.03;
+/// Stopped uploads that together hold a smaller part of the store are not what has filled it.
+const STOPPED_PART_MIN: f64 = 0.05;
+/// From this used ratio on they count like anything else, so that no answer is refused for their sake.
+const STOPPED_COUNT_FROM: f64 = 0.79;
 /// A smaller change of the used ratio is not written down.
 const CHANGE_WORTH_NOTING: f64 = 0.005;
 /// What the store takes for even the smallest object: a block, and its entries in the indexes.
@@ -70,6 +74,7 @@ pub(crate) struct SpaceTracker {
     /// The times and sizes of this node's writes within [`REPORT_LAG`].
     unreported: Mutex<VecDeque<(Instant, u64)>>,
     bytes_by_user: moka::future::Cache<String, u64>,
+    stopped_bytes: moka::future::Cache<(), u64>,
 }
 
 /// The reports at a time when they counted every copy.
@@ -89,7 +94,7 @@ pub(crate) enum Purpose {
         owner: String,
         /// Whether it is for a length that lets a run's old part expire.
         makes_room: bool,
-        /// Such an upload pushes out no other.
+        /// Such an upload has stopped, but its own chunks still count against it.
         is_refused: bool,
     },
 }
@@ -111,6 +116,7 @@ impl SpaceTracker {
             node_count: Mutex::default(),
             unreported: Mutex::default(),
             bytes_by_user: users.time_to_live(READING_LIFETIME).build(),
+            stopped_bytes: moka::future::Cache::builder().time_to_live(READING_LIFETIME).build(),
         }
     }
 
@@ -243,17 +249,16 @@ impl Catalog {
             {
                 return Err(Error::NotDurable("no storage machine says how full it is".into()));
             }
-            if space.fullness() >= Fullness::NoCaches {
-                let is_reclaiming = self.evict_derived(space).await?;
-                if let Some(refusal) = self.refusal(space, purpose, bytes).await?
-                    && !self.fits_reserve(space, purpose, bytes).await?
+            let counted = match purpose {
+                Purpose::Upload { is_refused: true, .. } => space,
+                _ => self.without_stopped_uploads(space).await?,
+            };
+            if counted.fullness() >= Fullness::NoCaches {
+                let is_reclaiming = self.evict_derived(counted).await?;
+                if let Some(refusal) = self.refusal(counted, purpose, bytes).await?
+                    && !self.fits_reserve(counted, purpose, bytes).await?
                 {
-                    let may_evict = !matches!(purpose, Purpose::Upload { is_refused: true, .. });
-                    // Another write may have evicted the last upload since the first look.
-                    let will_have_room = is_reclaiming
-                        || (may_evict && self.evict_uploads(space).await?)
-                        || self.is_reclaiming().await?;
-                    return Err(match will_have_room && !matches!(purpose, Purpose::Derived) {
+                    return Err(match is_reclaiming && !matches!(purpose, Purpose::Derived) {
                         true => Error::Reclaiming,
                         false => Error::Full(refusal),
                     });
@@ -265,6 +270,25 @@ impl Catalog {
             sleep(PACING_PAUSE).await;
         }
         Ok(())
+    }
+
+    /// An upload that has stopped keeps its chunks for a rerun. Meanwhile others go by the store as it will
+    /// be once those have gone, for as long as there is room for both.
+    pub(crate) async fn without_stopped_uploads(&self, space: Space) -> Result<Space, Error> {
+        if !(Fullness::NoCaches.begins_at()..STOPPED_COUNT_FROM).contains(&space.used_ratio) {
+            return Ok(space);
+        }
+        let bytes = match self.space.stopped_bytes.get(&()).await {
+            Some(bytes) => bytes,
+            None => {
+                let bytes = self.bytes_of_stopped_uploads().await?;
+                self.space.stopped_bytes.insert((), bytes).await;
+                bytes
+            }
+        };
+        let part = bytes as f64 / space.capacity_bytes as f64;
+        let used_ratio = space.used_ratio - if part > STOPPED_PART_MIN { part } else { 0.0 };
+        Ok(Space { used_ratio, ..space })
     }
 
     async fn refusal(

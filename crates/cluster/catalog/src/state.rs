@@ -42,8 +42,6 @@ const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
 const ADDITIONS: &str = "/contrail/catalog/additions/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
 const CHECKS: &str = "/contrail/catalog/checks/";
-/// `UPLOAD`: nothing, under a lease. Its sender may not have heard yet that the store is full.
-const REFUSED: &str = "/contrail/catalog/refused/";
 /// `USER`: the bytes that the user held before their first write into a full store's reserve.
 pub(crate) const RESERVE_USERS: &str = "/contrail/catalog/reserve-users/";
 /// The latest reports of the store's space that counted every copy, under a lease.
@@ -573,10 +571,6 @@ pub(crate) fn checks_key(upload: UploadId) -> String {
 
 pub(crate) fn check_key(upload: UploadId, folder: UploadId) -> String {
     format!("{CHECKS}{upload}/{folder}")
-}
-
-pub(crate) fn refused_key(upload: UploadId) -> String {
-    format!("{REFUSED}{upload}")
 }
 
 pub(crate) fn name_key(name: &str) -> String {

@@ -241,7 +241,7 @@ impl Catalog {
         match admission {
             // A spool's sender goes on trying, and would only send it all again.
             Err(Error::Full(_)) if folder.stage.is_open() && !folder.is_spooled => {
-                self.note_refusal(upload).await?;
+                self.set_refused(upload, true).await?;
             }
             Ok(()) if folder.is_refused => self.set_refused(upload, false).await?,
             _ => {}

@@ -180,71 +180,63 @@ async fn a_full_store_is_no_emptier_for_reports_that_are_missing() {
     }
 }
 
-/// Eve's upload of `sample`, which holds 6% of a store that is 76% full.
+/// Eve's upload of `sample`, which holds 12% of a store that is 76% full.
 async fn large_upload(fixture: &Fixture, sample: &Sample) -> UploadId {
-    let (catalog, eve, chunk) = (&fixture.catalog, user("eve"), vec![0; 6 << 20]);
+    let (catalog, eve) = (&fixture.catalog, user("eve"));
     let upload = catalog.begin(&eve, &named("large"), Some(sample.id)).await.unwrap();
-    catalog.put_chunk(upload, &eve, ChunkHash::of(&chunk), chunk.into()).await.unwrap();
+    for chunk in [vec![0; 6 << 20], vec![1; 6 << 20]] {
+        catalog.put_chunk(upload, &eve, ChunkHash::of(&chunk), chunk.into()).await.unwrap();
+    }
     report(fixture, 76).await;
     upload
 }
 
-async fn refuse(fixture: &Fixture, upload: UploadId) {
-    report(fixture, 86).await;
+async fn check_is_refused(fixture: &Fixture, upload: UploadId) {
     let outcome =
         fixture.catalog.put_chunk(upload, &user("eve"), ChunkHash::of(b""), "".into()).await;
     assert!(matches!(outcome, Err(Error::Full(_))));
 }
 
-async fn want_room_until_it_is_freed(fixture: &Fixture) {
-    let (derived, began) = (fixture.catalog.derived_store(&Sample::new(2).id), Instant::now());
-    while !fixture.objects().await.is_empty() {
-        assert!(began.elapsed() < Duration::from_secs(120), "its chunks stay");
-        derived.put(&"block".into(), "x".into()).await.unwrap_err();
+async fn check_keeps_nobody_out_and_resumes(fixture: &Fixture, sample: &Sample) {
+    let (catalog, other, began) = (&fixture.catalog, Sample::new(2), Instant::now());
+    let derived = catalog.derived_store(&other.id);
+    while derived.put(&"block".into(), "x".into()).await.is_err() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it keeps a graph out");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_large_upload_that_is_refused_halfway_gives_its_room_back() {
-    let fixture = Fixture::start().await;
-    refuse(&fixture, large_upload(&fixture, &Sample::new(1)).await).await;
-    let (catalog, other) = (&fixture.catalog, Sample::new(2));
-    assert!(catalog.can_make_room_for(other.id, &"graph".into()).await.unwrap());
-    assert!(matches!(other.claim(catalog, "bob", "run").await, Err(Error::Reclaiming)));
-    let began = Instant::now();
-    while fixture.objects().await.iter().any(|path| path.as_ref().contains("/chunks/")) {
-        assert!(began.elapsed() < Duration::from_secs(300), "its chunks stay");
-        other.claim(catalog, "bob", "run").await.unwrap_err();
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_refused_upload_resumes_if_nobody_has_needed_its_room() {
-    let (fixture, sample) = (Fixture::start().await, Sample::new(1));
-    let (catalog, upload) = (&fixture.catalog, large_upload(&fixture, &sample).await);
-    refuse(&fixture, upload).await;
-    tokio::time::sleep(Duration::from_secs(13)).await;
+    other.claim(catalog, "eve", "small").await.unwrap();
     catalog.clean(9).await.unwrap();
-    catalog.received(upload, &user("eve")).await.unwrap();
-    refuse(&fixture, upload).await;
+    derived.head(&"block".into()).await.unwrap();
+    report(fixture, 79).await;
+    assert!(is_full(&derived.put(&"block".into(), "x".into()).await.unwrap_err()));
+    report(fixture, 86).await;
+    other.claim(catalog, "bob", "run").await.unwrap_err();
 
     let rerun = catalog.begin(&user("eve"), &named("large"), Some(sample.id)).await.unwrap();
-    assert_eq!(catalog.received(rerun, &user("eve")).await.unwrap().len(), 1);
-    assert!(!catalog.can_make_room_for(sample.id, &"graph".into()).await.unwrap());
+    assert_eq!(catalog.received(rerun, &user("eve")).await.unwrap().len(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_interrupted_upload_gives_its_room_to_a_graph_after_a_whole_round() {
+async fn a_large_upload_that_is_refused_halfway_keeps_nobody_out_and_resumes() {
+    let (fixture, sample) = (Fixture::start().await, Sample::new(1));
+    let upload = large_upload(&fixture, &sample).await;
+    check_is_refused(&fixture, upload).await;
+    // By then the node has seen that it has stopped.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    check_is_refused(&fixture, upload).await;
+    check_keeps_nobody_out_and_resumes(&fixture, &sample).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_upload_keeps_nobody_out_after_a_whole_round_and_resumes() {
     let (fixture, sample) = (Fixture::start().await, Sample::new(1));
     large_upload(&fixture, &sample).await;
+    let derived = fixture.catalog.derived_store(&sample.id);
     for _ in 0..2 {
-        assert!(!fixture.catalog.can_make_room_for(sample.id, &"graph".into()).await.unwrap());
+        derived.put(&"block".into(), "x".into()).await.unwrap_err();
         fixture.catalog.clean(9).await.unwrap();
     }
-    assert!(fixture.catalog.can_make_room_for(sample.id, &"graph".into()).await.unwrap());
-    want_room_until_it_is_freed(&fixture).await;
+    check_keeps_nobody_out_and_resumes(&fixture, &sample).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
