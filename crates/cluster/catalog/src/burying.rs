@@ -68,6 +68,7 @@ impl Catalog {
         }
         self.remove_under(&name.folder()).await?;
         self.remove_under(&name.later_labels()).await?;
+        self.remove_under(&name.pointers()).await?;
         if let Some(newest) = &folder.value.newest {
             self.remove_derived_if_deleted(newest.id).await?;
         }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use contrail_etcd::TxnOp;
 use contrail_recording::RecordingId;
-use object_store::ObjectStoreExt;
 
 use crate::quota::Room;
+use crate::series::Series;
 use crate::state::{Folder, Seen, Stage, absent, encode, name_key, number_after, put};
 use crate::{ATTEMPTS_MAX, Catalog, ClaimVersion, Entry, Error, Label, UploadId, User};
 
@@ -196,11 +196,7 @@ impl Catalog {
     /// Call it once etcd has the label, so that a version has only one content. Older versions go.
     pub(crate) async fn store_label(&self, folder: UploadId, label: &Label) -> Result<(), Error> {
         if label.version > 0 {
-            let path = folder.later_label(label.version);
-            self.store.put(&path, encode(label).into()).await?;
-            let mut older = self.paths_under(&folder.later_labels()).await?;
-            older.retain(|other| *other < path);
-            self.remove(older).await?;
+            self.put_newest(Series::Labels, folder, label.version, encode(label).into()).await?;
         }
         Ok(())
     }

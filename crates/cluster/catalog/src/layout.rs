@@ -16,6 +16,7 @@
 //! labels/UPLOAD/VERSION                      its label, from the time that it is saved
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
+//! pointers/UPLOAD/label, renewal             the number of the last of each that replaced another
 //! deleted/UPLOAD                             a tombstone, which says whether the upload had been saved
 //! marks/TIME-NUMBER                          what etcd must have, or else it has lost writes
 //! revocations/TOKEN.EXPIRY.TIME              a token that is revoked or signed out
@@ -32,6 +33,7 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 use serde::de::DeserializeOwned;
 
+use crate::series::Series;
 use crate::{Catalog, Error, Length, Revocation, UploadId};
 
 pub(crate) const FOLDERS: &str = "recordings";
@@ -39,7 +41,6 @@ pub(crate) const TOMBSTONES: &str = "deleted";
 /// Version 0.1.0 kept notes of the requests that it had served here. The cleaner removes them.
 pub(crate) const RETIRED: [&str; 2] = ["served", "deleters"];
 pub(crate) const LABELS: &str = "labels";
-pub(crate) const RENEWAL_PREFIX: &str = "renewed-";
 pub(crate) const MARKS: &str = "marks";
 pub(crate) const REVOCATIONS: &str = "revocations";
 /// It sorts before a single dash and an ID.
@@ -68,11 +69,6 @@ pub(crate) fn folder_in(path: &Path) -> Option<UploadId> {
 
 pub(crate) fn derived(recording: RecordingId) -> Path {
     format!("{DERIVED}/{recording}").into()
-}
-
-/// The inverse of [`UploadId::renewal`].
-pub(crate) fn renewal_in(path: &Path) -> Option<u64> {
-    path.filename()?.strip_prefix(RENEWAL_PREFIX)?.parse().ok()
 }
 
 /// The count of instructions with which an object's name begins.
@@ -177,14 +173,12 @@ impl UploadId {
         format!("{LABELS}/{self}").into()
     }
 
-    /// Each version has a name of its own, so that a late write cannot bring back an older one.
     pub(crate) fn later_label(self, version: u64) -> Path {
-        format!("{LABELS}/{self}/{version:020}").into()
+        Series::Labels.path(self, version)
     }
 
-    /// The newest sorts last.
-    pub(crate) fn renewal(self, number: u64) -> Path {
-        format!("{LABELS}/{self}/{RENEWAL_PREFIX}{number:020}").into()
+    pub(crate) fn pointers(self) -> Path {
+        format!("pointers/{self}").into()
     }
 
     pub(crate) fn tombstone(self) -> Path {

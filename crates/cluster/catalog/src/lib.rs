@@ -72,6 +72,7 @@ mod rechecking;
 mod reconciling;
 mod retention;
 mod revocations;
+mod series;
 mod shared_read;
 mod shelf;
 mod space;

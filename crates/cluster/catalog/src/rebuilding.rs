@@ -157,8 +157,11 @@ impl Catalog {
                     self.shut_out_readers(name, folder.label.version).await?;
                     return Err(error);
                 }
-            } else if survey.stored_version(name) < folder.label.version {
-                self.store_label(name, &folder.label).await?;
+            } else if survey.stored_version(name) < folder.label.version
+                // The survey may have missed a newer label.
+                && let Some(folder) = self.reconcile(name).await?
+            {
+                self.store_label(name, &folder.value.label).await?;
             }
             has_ended = folder.recording.is_some_and(|id| folder.ends_at(id));
         } else {

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use contrail_machine::InstructionCount;
 use contrail_settings::Limits;
-use object_store::{ObjectStoreExt, PutPayload};
+use object_store::PutPayload;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::layout::renewal_in;
+use crate::series::Series;
 use crate::state::{CLOCK_KEY, Folder, Seen, absent, number_after, put, unix_milliseconds};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId, User};
 
@@ -127,12 +127,10 @@ impl Catalog {
     /// Makes a renewal outlast a rollback of etcd. Older ones go.
     pub(crate) async fn store_renewal(&self, renewal: &Renewal) -> Result<(), Error> {
         let name = renewal.entry.folder;
-        let mut older = self.paths_under(&name.later_labels()).await?;
-        older.retain(|path| renewal_in(path).is_some());
+        let stored = self.stored_labels(name).await?.extent;
         // A notice may name a greater number, which etcd has lost since the folder was reconciled.
-        let above_all = older.iter().filter_map(renewal_in).max().map_or(0, |newest| newest + 1);
-        self.store.put(&name.renewal(renewal.number.max(above_all)), PutPayload::new()).await?;
-        self.remove(older).await
+        let number = renewal.number.max(stored.renewal + 1);
+        self.put_newest(Series::Renewals, name, number, PutPayload::new()).await
     }
 
     /// Deletes each claim that has had no acknowledgement or heartbeat for `retention`, unless it is

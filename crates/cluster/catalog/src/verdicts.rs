@@ -19,9 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::layout::{self, RENEWAL_PREFIX};
+use crate::series::Series;
 use crate::state::{Folder, Stage};
-use crate::{Catalog, Error, UploadId};
+use crate::{Catalog, Error, UploadId, layout};
 
 /// A vote goes past its third round only while voters of both sides move in step.
 const ROUNDS_MAX: u32 = 64;
@@ -72,7 +72,7 @@ impl Catalog {
             self.store_label(name, &folder.label).await?;
         }
         if is_expiry && stored.renewal < folder.renewal {
-            self.store.put(&name.renewal(folder.renewal), PutPayload::new()).await?;
+            self.store.put(&Series::Renewals.path(name, folder.renewal), PutPayload::new()).await?;
         }
         Ok(())
     }
@@ -115,10 +115,9 @@ impl Catalog {
 
     /// The notice must be in the store already.
     async fn verdict(&self, name: UploadId, notice: Extent) -> Result<Verdict, Error> {
-        let first_look = self.stored_labels(name).await?.extent;
         let mut stored = self.stored_labels(name).await?;
-        let is_beyond = |it: Extent| it.version > notice.version || it.renewal > notice.renewal;
-        let has_passed = is_beyond(first_look) || is_beyond(stored.extent);
+        let has_passed =
+            stored.extent.version > notice.version || stored.extent.renewal > notice.renewal;
         let mut side = if has_passed { Verdict::Spared } else { Verdict::Doomed };
         let vote = |side, round| Vote { notice, side, round };
         for round in 1..=ROUNDS_MAX {
@@ -128,7 +127,7 @@ impl Catalog {
                     false => self.cast(name, vote(side, round)).await?,
                 }
             }
-            stored = self.stored_labels(name).await?;
+            stored = self.listed_labels(name).await?;
             if round > 1 && !stored.votes.contains(&vote(side.other(), round - 1)) {
                 return Ok(side);
             }
@@ -141,9 +140,17 @@ impl Catalog {
         Ok(())
     }
 
-    /// A listing is no snapshot, so it can miss both a label that is being replaced and the new one. The
-    /// next listing has that.
-    async fn stored_labels(&self, name: UploadId) -> Result<StoredLabels, Error> {
+    pub(crate) async fn stored_labels(&self, name: UploadId) -> Result<StoredLabels, Error> {
+        let listed = self.listed_labels(name).await?;
+        let (version, renewal) = tokio::try_join!(
+            self.newest_number(Series::Labels, name, listed.extent.version),
+            self.newest_number(Series::Renewals, name, listed.extent.renewal),
+        )?;
+        Ok(StoredLabels { extent: Extent { version, renewal }, ..listed })
+    }
+
+    /// It has all earlier votes, since none is replaced. Its extent may be too small.
+    async fn listed_labels(&self, name: UploadId) -> Result<StoredLabels, Error> {
         let mut stored = StoredLabels::default();
         self.paths_under(&name.later_labels()).await?.iter().for_each(|path| stored.add(path));
         Ok(stored)
@@ -169,12 +176,10 @@ impl StoredLabels {
     }
 
     fn add(&mut self, path: &Path) {
-        let name = path.filename().unwrap_or_default();
-        let number =
-            |prefix| name.strip_prefix(prefix).and_then(|it: &str| it.parse().ok()).unwrap_or(0);
-        self.extent.version = self.extent.version.max(number(""));
-        self.extent.renewal = self.extent.renewal.max(number(RENEWAL_PREFIX));
-        self.votes.extend(Vote::parse(name));
+        let number = |series: Series| series.number_in(path).unwrap_or(0);
+        self.extent.version = self.extent.version.max(number(Series::Labels));
+        self.extent.renewal = self.extent.renewal.max(number(Series::Renewals));
+        self.votes.extend(path.filename().and_then(Vote::parse));
     }
 }
 

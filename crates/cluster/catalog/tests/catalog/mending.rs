@@ -397,7 +397,6 @@ async fn a_second_copy_passes_its_labels_on_once_however_often_its_manifest_is_s
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_hold_that_etcd_has_lost_counts_though_listings_miss_its_label() {
-    const SYMPTOM: &str = "a held recording was deleted";
     let (fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
     sample.upload(&fixture.catalog).await.unwrap();
     let backup = fixture.back_up().await;
@@ -405,5 +404,17 @@ async fn a_hold_that_etcd_has_lost_counts_though_listings_miss_its_label() {
     fixture.restore(backup).await;
     *fixture.store.unlisted.lock().unwrap() = Some(format!("/{:020}", held.label.version).leak());
     let outcome = fixture.catalog.delete_named(sample.id, None, &ada).await;
-    contrail_testkit::open_bug("Z10", SYMPTOM, || assert!(outcome.is_err(), "{SYMPTOM}"));
+    assert!(matches!(outcome, Err(Error::Held(_))), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_finds_a_label_that_its_listing_misses() {
+    let (fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
+    sample.upload(&fixture.catalog).await.unwrap();
+    let backup = fixture.back_up().await;
+    let held = fixture.catalog.relabel_named(sample.id, None, &ada, &hold(true)).await.unwrap();
+    fixture.restore(backup).await;
+    *fixture.store.unlisted.lock().unwrap() = Some(format!("/{:020}", held.label.version).leak());
+    fixture.catalog.rebuild().await.unwrap();
+    assert_eq!(fixture.catalog.describe(sample.id).await.unwrap().label, held.label);
 }
