@@ -1,4 +1,4 @@
-# D1. A second of a wrong clock gave all later events one wrong time (partly mended)
+# D1. A second of a wrong clock gave all later events one wrong time
 
 **Found by.** The tester of the clients.
 
@@ -8,11 +8,15 @@
 
 **The fix.** They go by the host's uptime, and believe a step of over 1 s only once it has lasted as long as it is large, or for a
 minute. Moving them only at events would have mended an idle service alone. The cost is that a true step is followed up to a
-minute late. After a lasting step back, events still stand still, now with a warning. 
+minute late.
 
-**No fix within one recording.** The specification says that times never decrease, and the events with the too late times are already in
-acknowledged lengths, whose IDs fix them. So no later event can have its true time until the clock has caught up. Standing still
-is the least wrong choice: going on at the true rate would keep the whole error for good. Only a new recording would do, and one
-cannot begin in mid-run (see K4).
+**A lasting step back.** No fix is possible within one recording. The specification says that times never decrease, and the events with the too late times are already in
+acknowledged lengths. So after a step of over a minute the recording ends, and [another begins](k4-a-stopped-recording-stays-stopped.md) at the same instruction, with true times.
+The guest's own clock does not go back.
 
-**Tests.** `events_ignore_a_wall_clock_that_is_wrong_for_a_moment`, `events_follow_a_step_back_that_lasts`.
+**Cost.** No answer crosses from the one recording to the other, as after a restart. That is why a smaller step is waited out instead.
+
+**What is left.** While a step is in doubt, and while a small one is waited out, events have the old clock's times: for two minutes at most. Nothing can tell sooner which of the two clocks is right.
+
+**Tests.** `events_ignore_a_wall_clock_that_is_wrong_for_a_moment`, `events_follow_a_step_back_that_lasts`, `events_wait_out_a_short_step_back`,
+`a_clock_that_goes_back_divides_a_run_between_two_recordings_with_no_gap`.

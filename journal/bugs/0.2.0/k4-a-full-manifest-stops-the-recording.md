@@ -10,6 +10,6 @@
 
 The notice calls the part that is left out expired, since a manifest does not say why it begins later. It now adds that earlier IDs cover that part, unless retention has deleted it.
 
-**Not mended, and not tried.** A recording that a full disk or a deletion has stopped begins again only with its guest, as P228 says. To begin in mid-run takes a second recording whose first manifest has a start, and which knows none of the open connections. `a_service_is_recorded_again_once_its_disk_has_room` shows it.
+A recording that has stopped for another reason [begins again](k4-a-stopped-recording-stays-stopped.md).
 
 **Test.** `without_retention_a_full_manifest_may_drop_what_the_cluster_has_acknowledged`, with the older `a_run_under_retention_never_fills_its_manifest` and `what_a_recorder_drops_unasked_stays_until_it_is_old_and_by_default_for_good`. No run has filled a real 32 MiB manifest on a cluster.

@@ -5,7 +5,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{self, Path},
-    sync::{Arc, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard},
     time::UNIX_EPOCH,
 };
 
@@ -38,6 +38,8 @@ pub struct Spool {
     pub retention: Retention,
     /// Also for the recorder. The sender tells the cluster when it has all events.
     pub latest_event: LatestEvent,
+    /// The newest, even if the disk has refused it.
+    address: Mutex<Option<Address>>,
     lock: File,
 }
 
@@ -114,6 +116,7 @@ impl Spool {
             saves: Saves::new(path)?,
             retention: Retention::default(),
             latest_event: LatestEvent::default(),
+            address: Mutex::default(),
             lock,
         })
     }
@@ -188,7 +191,18 @@ impl Spool {
         }
     }
 
+    /// Binds the `new` address of a later recording of this run to the same cluster and user.
+    pub fn pass_on(&self, new: Address) -> Address {
+        match self.address.lock().expect("no holder panics").clone() {
+            Some(Address { cluster, token_hash, user, .. }) => {
+                Address { cluster, token_hash, user, ..new }
+            }
+            None => new,
+        }
+    }
+
     pub(crate) fn write_address(&self, address: &Address) -> io::Result<()> {
+        *self.address.lock().expect("no holder panics") = Some(address.clone());
         let write = || address_file::write(self.path(), address);
         write().or_else(|_| self.lock.set_len(IDENTITY_BYTES as u64).and_then(|()| write()))
     }

@@ -10,6 +10,8 @@ const LEAST_STEP_NANOSECONDS: i64 = 1_000_000;
 const SECOND: i64 = 1_000_000_000;
 /// Events follow a step of the wall clock once it has lasted as long as it is large, or this long.
 const LONGEST_DOUBT: i64 = 60 * SECOND;
+/// Beyond this, wrong times are worse than a new recording, in which no answer has earlier sources.
+const LONGEST_STANDSTILL: i64 = 60 * SECOND;
 
 #[derive(Debug)]
 pub(crate) struct Clock {
@@ -30,6 +32,10 @@ struct EventClock {
     /// The uptime since which the wall clock has said otherwise.
     doubted_since: Option<i64>,
     latest: i64,
+    /// By how much `latest` is ahead of the time that is believed.
+    excess: i64,
+    /// The greatest that `latest` has been, if it was ever set back.
+    peak: Option<i64>,
 }
 
 impl Clock {
@@ -44,14 +50,28 @@ impl Clock {
         if let Some(step) = self.events.advance(uptime.as_nanos() as i64, wall().0 as i64) {
             let seconds = (step / SECOND).abs();
             (self.warn)(&match step < 0 {
+                true if step < -LONGEST_STANDSTILL => format!(
+                    "the host's clock was set back by {seconds} s, so a new recording begins"
+                ),
                 true => format!(
                     "the host's clock was set back by {seconds} s, so events keep one wrong time \
-                     for that long, unless the service is started again"
+                     for that long"
                 ),
                 false => format!("the host's clock was set forward by {seconds} s"),
             });
         }
         Time(self.events.latest as u64)
+    }
+
+    /// Ends a long standstill of the events' time, and says whether there was one.
+    pub(crate) fn set_back(&mut self) -> bool {
+        self.event_time();
+        self.events.set_back()
+    }
+
+    /// The latest time that any event has had, once that may differ from the newest event's.
+    pub(crate) fn peak(&self) -> Option<Time> {
+        self.events.peak.map(|peak| Time(peak.max(self.events.latest) as u64))
     }
 
     /// The wall clock's time at the start, and what has passed since.
@@ -84,7 +104,17 @@ impl EventClock {
             self.doubted_since = None;
         }
         self.latest = self.latest.max(*boot_time + uptime);
+        self.excess = self.latest - (*boot_time + uptime);
         (is_large && is_believed).then_some(step)
+    }
+
+    fn set_back(&mut self) -> bool {
+        let is_far_ahead = self.excess > LONGEST_STANDSTILL;
+        if is_far_ahead {
+            self.peak = self.peak.max(Some(self.latest));
+            self.latest -= std::mem::take(&mut self.excess);
+        }
+        is_far_ahead
     }
 }
 
@@ -101,6 +131,7 @@ mod tests {
         let mut clock = EventClock::default();
         readings.map(|(uptime, wall)| {
             clock.advance(uptime * SECOND, wall * SECOND);
+            clock.set_back();
             clock.latest / SECOND
         })
     }
@@ -119,10 +150,13 @@ mod tests {
 
     #[test]
     fn events_follow_a_step_back_that_lasts() {
-        contrail_testkit::open_bug("D1", "the time is wrong", || {
-            let [.., last] = event_times([(0, 90_000), (1, 1001), (100, 1100)]);
-            assert_eq!(last, 1100, "the time is wrong");
-        });
+        assert_eq!(event_times([(0, 90_000), (1, 1001), (100, 1100)]), [90_000, 90_001, 1100]);
+    }
+
+    #[test]
+    fn events_wait_out_a_short_step_back() {
+        let readings = [(0, 1000), (1, 991), (10, 1000), (11, 1001), (21, 1011)];
+        assert_eq!(event_times(readings), [1000, 1001, 1010, 1010, 1011]);
     }
 
     #[test]

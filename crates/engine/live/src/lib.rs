@@ -419,9 +419,14 @@ impl Traffic for Bridge {
         Some(self.clock.event_time())
     }
 
-    /// Only a guest that hears of the wall clock's steps can make the time of day from this.
+    /// Only a guest that hears of the wall clock's steps can make the time of day from the steady
+    /// clock. Any other's clock must still not go back.
     fn steady_time(&mut self) -> Option<Time> {
-        (self.inbox.version == Version::Three).then(|| self.clock.steady())
+        (self.inbox.version == Version::Three).then(|| self.clock.steady()).or(self.clock.peak())
+    }
+
+    fn set_clock_back(&mut self) -> bool {
+        self.clock.set_back()
     }
 
     fn real_random(&mut self) -> Option<u64> {

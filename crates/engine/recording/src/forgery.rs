@@ -81,9 +81,9 @@ impl Forger {
         edit(&mut events);
         let (mut uploader, mut index) =
             (Uploader::new(self.storage(), None, Slack::NONE), IndexWriter::default());
-        events.iter().for_each(|event| index.write(event, &mut uploader).unwrap());
+        events.iter().for_each(|event| index.write(event, &mut uploader));
         self.contents.outputs.index =
-            Block::from_draft(&index.draft(OpenChunks::End, &mut uploader).unwrap()).unwrap();
+            Block::from_draft(&index.draft(OpenChunks::End, &mut uploader)).unwrap();
     }
 
     fn input_summary(&mut self) -> &mut Summary {
@@ -399,9 +399,9 @@ fn a_length_that_changes_the_tail_of_the_last_does_not_continue_it() {
                 (Uploader::new(forger.storage(), None, Slack::NONE), IndexWriter::default());
             for event in forger.original.events(side, &Selector::everything()).take(MESSAGES_SAVED)
             {
-                index.write(&event.unwrap(), &mut uploader).unwrap();
+                index.write(&event.unwrap(), &mut uploader);
             }
-            let blocks = index.draft(OpenChunks::Copy, &mut uploader).unwrap();
+            let blocks = index.draft(OpenChunks::Copy, &mut uploader);
             log.index = Block::from_draft(&blocks).unwrap();
             let shorten = |bytes: &mut Vec<u8>| bytes.truncate(5 * MESSAGES_SAVED);
             log.bytes = vec![forger.edit_piece(log.bytes.pieces()[0], shorten)].into();

@@ -181,7 +181,7 @@ impl Summary {
 }
 
 impl IndexWriter {
-    pub(crate) fn write(&mut self, event: &Event, uploader: &mut Uploader) -> Result<(), Error> {
+    pub(crate) fn write(&mut self, event: &Event, uploader: &mut Uploader) {
         let (instruction, time) =
             self.summary.map_or((event.instruction.0, event.time.0), |summary| {
                 (summary.instructions.last, summary.times.last)
@@ -197,33 +197,28 @@ impl IndexWriter {
         }
         Summary::extend(&mut self.summary, event);
         if self.summary.is_some_and(|summary| summary.events() == MAX_BLOCK_EVENTS) {
-            self.cut(uploader)?;
+            self.cut(uploader);
         }
-        Ok(())
     }
 
     /// Ends the block being filled.
-    fn cut(&mut self, uploader: &mut Uploader) -> Result<(), Error> {
-        let Some((ticket, summary)) = self.upload_open_block(uploader)? else { return Ok(()) };
+    fn cut(&mut self, uploader: &mut Uploader) {
+        let Some((ticket, summary)) = self.upload_open_block(uploader) else { return };
         uploader.count_chunk_in_manifest();
         uploader.count_in_manifest(&summary);
         self.blocks.push((ticket, summary));
         self.columns.iter_mut().for_each(Vec::clear);
         self.summary = None;
-        Ok(())
     }
 
-    fn upload_open_block(
-        &self,
-        uploader: &mut Uploader,
-    ) -> Result<Option<(Ticket, Summary)>, Error> {
-        let Some(summary) = self.summary else { return Ok(None) };
+    fn upload_open_block(&self, uploader: &mut Uploader) -> Option<(Ticket, Summary)> {
+        let summary = self.summary?;
         let mut content: Vec<u8> =
             self.columns.iter().flat_map(|column| (column.len() as u32).to_le_bytes()).collect();
         for column in &self.columns {
             content.extend_from_slice(column);
         }
-        Ok(Some((uploader.upload(content.into())?, summary)))
+        Some((uploader.upload(content.into()), summary))
     }
 
     /// Later drafts begin with the event `number`, before which a block was ended.
@@ -236,11 +231,11 @@ impl IndexWriter {
         &mut self,
         open_chunks: OpenChunks,
         uploader: &mut Uploader,
-    ) -> Result<Vec<(Ticket, Summary)>, Error> {
+    ) -> Vec<(Ticket, Summary)> {
         if open_chunks == OpenChunks::End {
-            self.cut(uploader)?;
+            self.cut(uploader);
         }
-        Ok(self.blocks.iter().cloned().chain(self.upload_open_block(uploader)?).collect())
+        self.blocks.iter().cloned().chain(self.upload_open_block(uploader)).collect()
     }
 }
 

@@ -65,8 +65,8 @@ pub use needle::{Expression, Matching, Needle, regular_expression};
 pub use prefix::Prefix;
 pub use recorder::{
     CHECKPOINT_INSTRUCTIONS, Cadence, LatestEvent, Listener, Notice, Options, Progress, Retention,
-    RetentionOrder, Saving, record, record_and_save, record_continuously, record_in_memory,
-    serve_unrecorded,
+    RetentionOrder, Saving, Sequels, record, record_and_save, record_continuously,
+    record_in_memory, record_service,
 };
 pub use recording::Recording;
 pub use replay::Replay;

@@ -8,6 +8,7 @@ mod calls;
 mod draft;
 mod latest_event;
 mod retention;
+mod sequels;
 #[cfg(test)]
 mod tests;
 mod world;
@@ -25,10 +26,10 @@ use contrail_machine::{End, Fault, InstructionCount, Machine, Memory, Program, T
 use object_store::{ObjectStore, memory::InMemory};
 
 pub use cadence::{CHECKPOINT_INSTRUCTIONS, Cadence};
-pub use calls::serve_unrecorded;
 pub(crate) use draft::HashWork;
 pub use latest_event::LatestEvent;
 pub use retention::{Retention, RetentionOrder};
+pub use sequels::{Sequels, record_service};
 
 use crate::{
     Error, Manifest, Message, Messages, Part, PartKind, Recording, Reserve, Side, Stamp, Start,
@@ -69,8 +70,10 @@ pub enum Notice<'a> {
     Saved(&'a Manifest),
     /// The store has refused a length, or has lost or damaged an earlier chunk. The recording goes on.
     NotSaved(&'a Error),
-    /// The disk or the manifest is full, or a write has failed. The rest of the run is not recorded.
+    /// The disk or the manifest is full, or a write has failed. The rest of the run is not in this recording.
     EndedEarly(&'a Error),
+    /// The store gets no further write, though the service goes on.
+    Closed,
 }
 
 /// How a run is saved while it goes on.
@@ -119,6 +122,7 @@ struct Recorder<'a> {
     committer: Committer,
     machine: Machine,
     world: LiveWorld<'a>,
+    elf: &'a [u8],
     program: StreamWriter,
     checkpoints: CheckpointWriter,
     schedule: Schedule,
@@ -231,95 +235,6 @@ pub fn record_continuously(
     record_and_save(store, elf, traffic, options, progress, Saving::continuous(listener))
 }
 
-fn record_with(
-    store: Arc<dyn ObjectStore>,
-    elf: &[u8],
-    traffic: &mut dyn Traffic,
-    options: &Options,
-    progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
-    saving: Option<(Saving, Limits)>,
-) -> Result<Recording, Error> {
-    if elf.len() as u64 > MAX_PROGRAM_BYTES {
-        return Err(Error::TooLarge { what: "ELF file", limit: MAX_PROGRAM_BYTES });
-    }
-    let program = Arc::new(Program::load(elf)?);
-    let storage = Storage::new(store);
-    refuse_to_overwrite(&storage)?;
-
-    let (saving, limits) = saving.unzip();
-    let is_continuous = saving.as_ref().is_some_and(|saving| saving.is_continuous);
-    let has_interim_saves = saving.as_ref().is_some_and(|saving| saving.has_interim_saves);
-    let retention = saving.as_ref().map(|saving| saving.retention.clone()).unwrap_or_default();
-    let latest_event = saving.as_ref().map(|it| it.latest_event.clone()).unwrap_or_default();
-    let is_live = traffic.real_time().is_some();
-    let (cadence, host_span, waiting_span) = match options.cadence {
-        Cadence::Time { span, max_instructions, .. } if is_continuous && is_live => {
-            (Options::checkpoint_every(max_instructions).cadence, Some(span), Some(span))
-        }
-        // Its messages carry their own times, which stand still during a silence.
-        Cadence::Time { span, .. } if is_continuous && traffic.can_fall_silent() => {
-            (options.cadence, None, Some(span))
-        }
-        cadence if saving.is_some() && traffic.can_fall_silent() => {
-            (cadence, None, Some(DEFAULT_SPAN))
-        }
-        cadence => (cadence, None, None),
-    };
-    let slack = match limits {
-        Some(limits) if is_live => limits.live_slack,
-        // A pipe's writer may wait for a slow disk, but not for one that hangs.
-        Some(limits) if traffic.can_fall_silent() => {
-            Slack { backlog_bytes: 0, ..limits.live_slack }
-        }
-        _ => Slack::NONE,
-    };
-    let (uploader, output_hasher) = (Uploader::new(&storage, saving, slack), output_hasher()?);
-    let mut recorder = Recorder {
-        committer: Committer::start(uploader.writer().clone())?,
-        machine: Machine::new(program.clone(), Memory::new().map_err(Error::host)?),
-        world: LiveWorld::new(
-            traffic,
-            uploader,
-            StreamWriter::with_listener(output_hasher.clone()),
-            limits.map_or(u64::MAX, |limits| limits.manifest_bytes - MANIFEST_RESERVE_BYTES),
-            latest_event.clone(),
-        ),
-        program: StreamWriter::default(),
-        checkpoints: CheckpointWriter::new(program.clone())?,
-        schedule: Schedule::new(cadence),
-        maps: MapWriter::start(
-            options.map_instructions.unwrap_or(cadence.map_instructions()).get(),
-        )?,
-        output_hasher,
-        limits,
-        is_continuous,
-        has_interim_saves,
-        start: Start::default(),
-        starts: Starts::new(retention),
-        program_listed_bytes: 0,
-        saved: InstructionCount(0),
-        saved_at: Instant::now(),
-        tails: 0,
-        host_span,
-        waiting_span,
-    };
-    let manifest = match recorder.run(elf, progress) {
-        Ok(end) => recorder.finish(end)?,
-        Err(reason) if limits.is_none() || matches!(reason, Error::Cancelled) => {
-            return Err(reason);
-        }
-        Err(reason) => {
-            latest_event.lose_track();
-            recorder.finish_early(reason)?
-        }
-    };
-
-    let mut file = ElfFile::with_capacity(elf.len())?;
-    file.append(elf);
-    let contents = manifest.unpack();
-    Ok(Recording::new(storage, manifest, contents, file, &program))
-}
-
 /// Records into a store of its own, which lives as long as the recording.
 pub fn record_in_memory(
     elf: &[u8],
@@ -330,19 +245,128 @@ pub fn record_in_memory(
     record(store, elf, &mut Messages::new(messages), options, &mut |_| ControlFlow::Continue(()))
 }
 
-impl Recorder<'_> {
-    fn run(
-        &mut self,
-        elf: &[u8],
+fn record_with(
+    store: Arc<dyn ObjectStore>,
+    elf: &[u8],
+    traffic: &mut dyn Traffic,
+    options: &Options,
+    progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
+    saving: Option<(Saving, Limits)>,
+) -> Result<Recording, Error> {
+    Recorder::new(store, elf, traffic, options, saving)?.record(progress, None)
+}
+
+impl<'a> Recorder<'a> {
+    fn new(
+        store: Arc<dyn ObjectStore>,
+        elf: &'a [u8],
+        traffic: &'a mut dyn Traffic,
+        options: &Options,
+        saving: Option<(Saving, Limits)>,
+    ) -> Result<Recorder<'a>, Error> {
+        if elf.len() as u64 > MAX_PROGRAM_BYTES {
+            return Err(Error::TooLarge { what: "ELF file", limit: MAX_PROGRAM_BYTES });
+        }
+        let program = Arc::new(Program::load(elf)?);
+        let storage = Storage::new(store);
+        refuse_to_overwrite(&storage)?;
+
+        let (saving, limits) = saving.unzip();
+        let is_continuous = saving.as_ref().is_some_and(|saving| saving.is_continuous);
+        let has_interim_saves = saving.as_ref().is_some_and(|saving| saving.has_interim_saves);
+        let retention = saving.as_ref().map(|saving| saving.retention.clone()).unwrap_or_default();
+        let latest_event = saving.as_ref().map(|it| it.latest_event.clone()).unwrap_or_default();
+        let is_live = traffic.real_time().is_some();
+        let (cadence, host_span, waiting_span) = match options.cadence {
+            Cadence::Time { span, max_instructions, .. } if is_continuous && is_live => {
+                (Options::checkpoint_every(max_instructions).cadence, Some(span), Some(span))
+            }
+            // Its messages carry their own times, which stand still during a silence.
+            Cadence::Time { span, .. } if is_continuous && traffic.can_fall_silent() => {
+                (options.cadence, None, Some(span))
+            }
+            cadence if saving.is_some() && traffic.can_fall_silent() => {
+                (cadence, None, Some(DEFAULT_SPAN))
+            }
+            cadence => (cadence, None, None),
+        };
+        let slack = match limits {
+            Some(limits) if is_live => limits.live_slack,
+            // A pipe's writer may wait for a slow disk, but not for one that hangs.
+            Some(limits) if traffic.can_fall_silent() => {
+                Slack { backlog_bytes: 0, ..limits.live_slack }
+            }
+            _ => Slack::NONE,
+        };
+        let (uploader, output_hasher) = (Uploader::new(&storage, saving, slack), output_hasher()?);
+        Ok(Recorder {
+            committer: Committer::start(uploader.writer().clone())?,
+            machine: Machine::new(program.clone(), Memory::new().map_err(Error::host)?),
+            world: LiveWorld::new(
+                traffic,
+                uploader,
+                StreamWriter::with_listener(output_hasher.clone()),
+                limits.map_or(u64::MAX, |limits| limits.manifest_bytes - MANIFEST_RESERVE_BYTES),
+                latest_event,
+            ),
+            elf,
+            program: StreamWriter::default(),
+            checkpoints: CheckpointWriter::new(program.clone())?,
+            schedule: Schedule::new(cadence),
+            maps: MapWriter::start(
+                options.map_instructions.unwrap_or(cadence.map_instructions()).get(),
+            )?,
+            output_hasher,
+            limits,
+            is_continuous,
+            has_interim_saves,
+            start: Start::default(),
+            starts: Starts::new(retention),
+            program_listed_bytes: 0,
+            saved: InstructionCount(0),
+            saved_at: Instant::now(),
+            tails: 0,
+            host_span,
+            waiting_span,
+        })
+    }
+
+    fn record(
+        mut self,
         progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
-    ) -> Result<End, Error> {
-        // The program goes first, so that a store that cannot be written shows at once.
-        self.program.write(elf, &mut self.world.uploader)?;
-        self.program.cut(&mut self.world.uploader)?;
+        sequels: Option<&mut dyn Sequels>,
+    ) -> Result<Recording, Error> {
+        self.store_program();
+        let manifest = if self.limits.is_some() && self.world.calls.traffic.real_time().is_some() {
+            self.serve(progress, sequels)?
+        } else {
+            match self.run(progress) {
+                Ok(end) => self.finish(end)?,
+                Err(reason) if self.limits.is_none() || matches!(reason, Error::Cancelled) => {
+                    return Err(reason);
+                }
+                Err(reason) => self.finish_early(reason)?,
+            }
+        };
+        let mut file = ElfFile::with_capacity(self.elf.len())?;
+        file.append(self.elf);
+        let (storage, contents) = (self.world.uploader.writer().storage.clone(), manifest.unpack());
+        Ok(Recording::new(storage, manifest, contents, file, self.machine.program()))
+    }
+
+    /// The program goes first, so that a store that cannot be written shows at once.
+    fn store_program(&mut self) {
+        self.program = StreamWriter::default();
+        self.program.write(self.elf, &mut self.world.uploader);
+        self.program.cut(&mut self.world.uploader);
         self.program_listed_bytes = self.world.uploader.ever_listed_bytes();
+    }
+
+    /// A run that is cut short goes on in another recording.
+    fn run(&mut self, progress: &mut dyn FnMut(Progress) -> ControlFlow<()>) -> Result<End, Error> {
         self.maps.is_stamped = self.is_continuous;
         let native = Native::of(self.machine.program());
-        let mut slice_end = InstructionCount(SLICE_INSTRUCTIONS);
+        let mut slice_end = InstructionCount(self.start.instructions.0 + SLICE_INSTRUCTIONS);
         self.set_checkpoint_timer();
         self.set_length_timers();
         self.set_interim_timer(Duration::ZERO);
@@ -360,17 +384,23 @@ impl Recorder<'_> {
             };
             self.world.check_room()?;
             let instructions = self.machine.cpu.instructions;
-            self.maps.follow(instructions, &mut self.world.uploader)?;
+            self.maps.follow(instructions, &mut self.world.uploader);
+            if chore == Some(Chore::Review) {
+                self.set_review_timer();
+                if self.world.calls.traffic.set_clock_back() {
+                    return Ok(End::Fault(Fault::CutShort));
+                }
+            }
             if chore == Some(Chore::Checkpoint) || self.schedule.is_due(instructions) {
-                self.take_checkpoint()?;
+                self.take_checkpoint();
             }
             match chore.filter(|_| self.saved < instructions) {
                 Some(Chore::Length) => {
                     self.tails += 1;
-                    self.save(OpenChunks::Copy, PartKind::Length)?;
+                    self.save(OpenChunks::Copy, PartKind::Length);
                 }
-                Some(Chore::InterimSave) => self.save_interim()?,
-                Some(Chore::Checkpoint) | None => {}
+                Some(Chore::InterimSave) => self.save_interim(),
+                Some(Chore::Checkpoint | Chore::Review) | None => {}
             }
             if instructions == slice_end {
                 slice_end.0 += SLICE_INSTRUCTIONS;
@@ -405,7 +435,7 @@ impl Recorder<'_> {
         if self.world.calls.traffic.real_time().is_some() {
             return Ok(End::Fault(Fault::Stopped));
         }
-        self.save(OpenChunks::Copy, PartKind::Last)?;
+        self.save(OpenChunks::Copy, PartKind::Last);
         Err(TrafficError::Interrupted.into())
     }
 
@@ -416,7 +446,7 @@ impl Recorder<'_> {
         if !saves_first {
             self.world.calls.traffic.finish()?;
         }
-        let last = self.draft(end, OpenChunks::End, PartKind::Last)?;
+        let last = self.draft(end, OpenChunks::End, PartKind::Last);
         self.committer.submit(last);
         // Nor must a service's port, or a pipe's writer, wait for the disk.
         let finished = if saves_first { self.world.calls.traffic.finish() } else { Ok(()) };
@@ -424,20 +454,22 @@ impl Recorder<'_> {
         Ok(finished.map(|()| manifest)?)
     }
 
-    /// Saves the run so far, and lets the service that it records go on.
-    fn finish_early(&mut self, reason: Error) -> Result<Manifest, Error> {
-        // A lost write may have left a checkpoint or a draft half made.
-        let mut saving = self.world.uploader.writer().check_failure();
-        if saving.is_ok() && self.machine.cpu.next_input.0 > 0 {
-            saving = self.save(OpenChunks::Copy, PartKind::Last);
+    /// For a recording that ends before its run does.
+    fn save_last(&mut self) -> Result<(), Error> {
+        std::mem::take(&mut self.world.latest_event).lose_track();
+        self.world.uploader.writer().check_failure()?;
+        if self.machine.cpu.next_input.0 > 0 {
+            self.save(OpenChunks::Copy, PartKind::Last);
         }
-        let calls = &mut self.world.calls;
-        match &reason {
-            Error::Traffic(_) => {}
-            _ if calls.traffic.real_time().is_some() => calls.serve(&mut self.machine)?,
-            // Whoever writes to a pipe is blocked or killed if nobody reads it.
-            _ if calls.traffic.can_fall_silent() => _ = calls.traffic.finish(),
-            _ => {}
+        Ok(())
+    }
+
+    /// Saves the run so far, which is not that of a service.
+    fn finish_early(&mut self, reason: Error) -> Result<Manifest, Error> {
+        let (saving, traffic) = (self.save_last(), &mut self.world.calls.traffic);
+        // Whoever writes to a pipe is blocked or killed if nobody reads it.
+        if traffic.can_fall_silent() && !matches!(reason, Error::Traffic(_)) {
+            _ = traffic.finish();
         }
         let was_asked_to_stop =
             matches!(&reason, Error::Traffic(flaw) if matches!(**flaw, TrafficError::Interrupted));
@@ -457,7 +489,7 @@ impl Recorder<'_> {
         self.limits.is_some() && !self.is_continuous
     }
 
-    fn take_checkpoint(&mut self) -> Result<(), Error> {
+    fn take_checkpoint(&mut self) {
         assert!(self.checkpoints.last() < self.machine.cpu.instructions, "checkpoints ascend");
         let count = self.checkpoints.count() + 1;
         let is_saved = self.is_continuous
@@ -468,20 +500,19 @@ impl Recorder<'_> {
         }
         let uploader = &mut self.world.uploader;
         let listed_bytes = uploader.ever_listed_bytes() - self.program_listed_bytes;
-        let key = self.checkpoints.write(&mut self.machine, may_end_a_tail, uploader)?;
+        let key = self.checkpoints.write(&mut self.machine, may_end_a_tail, uploader);
         self.schedule.taken(self.machine.cpu.instructions, count);
         self.set_checkpoint_timer();
         if is_saved && self.saved < self.machine.cpu.instructions {
             if let Some(candidate) = self.starts.take_due(self.is_crowded()) {
                 self.drop_before(candidate);
             }
-            self.save(OpenChunks::End, PartKind::Length)?;
+            self.save(OpenChunks::End, PartKind::Length);
             self.world.uploader.stamp = Some(Stamp::Lasting(self.saved));
             if let Some(start) = key {
                 self.starts.add(Candidate { start, listed_bytes });
             }
         }
-        Ok(())
     }
 
     /// Whether the manifest is three quarters full.
@@ -501,10 +532,10 @@ impl Recorder<'_> {
     }
 
     /// Has the run so far stored, unless it is a length already.
-    fn save(&mut self, open_chunks: OpenChunks, kind: PartKind) -> Result<(), Error> {
+    fn save(&mut self, open_chunks: OpenChunks, kind: PartKind) {
         let (instructions, began) = (self.machine.cpu.instructions, Instant::now());
         if self.saved == instructions {
-            return Ok(());
+            return;
         }
         let lasting = self.world.uploader.stamp;
         if open_chunks == OpenChunks::Copy {
@@ -512,18 +543,17 @@ impl Recorder<'_> {
         }
         let draft = self.draft(End::Fault(Fault::CutShort), open_chunks, kind);
         self.world.uploader.stamp = lasting;
-        self.committer.submit(draft?);
+        self.committer.submit(draft);
         self.set_interim_timer(began.elapsed());
         if kind != PartKind::Interim {
             (self.saved, self.saved_at) = (instructions, began);
             self.set_length_timers();
         }
-        Ok(())
     }
 
     /// An interim save must not replace a length that is waiting, nor add to a slow disk's work.
     /// Until its first input a piped run can be made again, but a service is to be found once it is up.
-    fn save_interim(&mut self) -> Result<(), Error> {
+    fn save_interim(&mut self) {
         let is_live = self.world.calls.traffic.real_time().is_some();
         if (is_live || self.machine.cpu.next_input.0 > 0) && !self.committer.is_behind() {
             return self.save(OpenChunks::Copy, PartKind::Interim);
@@ -531,7 +561,6 @@ impl Recorder<'_> {
         if let Some(timer) = &mut self.world.next_interim_save {
             timer.limit = Instant::now() + interim_span(0, Duration::ZERO);
         }
-        Ok(())
     }
 
     fn set_checkpoint_timer(&mut self) {
@@ -559,18 +588,18 @@ impl Recorder<'_> {
     }
 
     /// Sends all that is buffered on its way.
-    fn draft(&mut self, end: End, open_chunks: OpenChunks, kind: PartKind) -> Result<Draft, Error> {
+    fn draft(&mut self, end: End, open_chunks: OpenChunks, kind: PartKind) -> Draft {
         let LiveWorld { uploader, inputs, outputs: sent, .. } = &mut self.world;
-        let inputs = inputs.draft(open_chunks, uploader)?;
-        let outputs = sent.draft(open_chunks, uploader)?;
+        let inputs = inputs.draft(open_chunks, uploader);
+        let outputs = sent.draft(open_chunks, uploader);
         let (checkpoints, states, final_state) =
-            self.checkpoints.draft(&self.machine, open_chunks, uploader)?;
+            self.checkpoints.draft(&self.machine, open_chunks, uploader);
         let (reply, output_sha256) = mpsc::channel();
         let report = HashWork::Report(sent.pending_bytes().to_vec(), reply);
         self.output_hasher.send(report).expect("the hasher outlives its senders");
-        let program = self.program.draft(open_chunks, uploader)?;
-        let maps = self.maps.draft(uploader)?;
-        Ok(Draft {
+        let program = self.program.draft(open_chunks, uploader);
+        let maps = self.maps.draft(uploader);
+        Draft {
             part: Part { kind, save: uploader.end_save() },
             instructions: self.machine.cpu.instructions,
             end,
@@ -584,6 +613,6 @@ impl Recorder<'_> {
             outputs,
             maps,
             start: self.start,
-        })
+        }
     }
 }

@@ -169,21 +169,20 @@ impl StreamWriter {
     }
 
     #[inline]
-    pub(crate) fn write(&mut self, mut bytes: &[u8], uploader: &mut Uploader) -> Result<(), Error> {
+    pub(crate) fn write(&mut self, mut bytes: &[u8], uploader: &mut Uploader) {
         self.len += bytes.len() as u64;
         while let Some((fitting, rest)) =
             bytes.split_at_checked(MAX_CONTENT_BYTES - self.pending.len())
         {
             self.pending.extend_from_slice(fitting);
-            self.cut(uploader)?;
+            self.cut(uploader);
             bytes = rest;
         }
         self.pending.extend_from_slice(bytes);
-        Ok(())
     }
 
     /// Ends the chunk being filled.
-    pub(crate) fn cut(&mut self, uploader: &mut Uploader) -> Result<(), Error> {
+    pub(crate) fn cut(&mut self, uploader: &mut Uploader) {
         if !self.pending.is_empty() {
             let content = uploader.take(&mut self.pending);
             if let Some(listener) = &self.listener {
@@ -192,11 +191,10 @@ impl StreamWriter {
                     .expect("the listener outlives the writer");
             }
             self.ended += content.len() as u64;
-            self.tickets.push(uploader.upload(content)?);
+            self.tickets.push(uploader.upload(content));
             self.ends.push(self.ended);
             uploader.count_chunk_in_manifest();
         }
-        Ok(())
     }
 
     /// Later drafts begin at `offset`, where a chunk was ended. No earlier [`Mark`] may be used.
@@ -211,16 +209,12 @@ impl StreamWriter {
     }
 
     /// Names chunks that hold the stream up to `mark`, and ends none.
-    pub(crate) fn draft_to(
-        &self,
-        mark: Mark,
-        uploader: &mut Uploader,
-    ) -> Result<Vec<Ticket>, Error> {
+    pub(crate) fn draft_to(&self, mark: Mark, uploader: &mut Uploader) -> Vec<Ticket> {
         let mut tickets = self.tickets[..mark.chunks].to_vec();
         if !mark.pending.is_empty() {
-            tickets.push(uploader.upload(mark.pending)?);
+            tickets.push(uploader.upload(mark.pending));
         }
-        Ok(tickets)
+        tickets
     }
 
     /// Names chunks that hold the whole stream so far.
@@ -228,9 +222,9 @@ impl StreamWriter {
         &mut self,
         open_chunks: OpenChunks,
         uploader: &mut Uploader,
-    ) -> Result<Vec<Ticket>, Error> {
+    ) -> Vec<Ticket> {
         if open_chunks == OpenChunks::End {
-            self.cut(uploader)?;
+            self.cut(uploader);
         }
         self.draft_to(self.mark(), uploader)
     }

@@ -51,6 +51,12 @@ pub trait Traffic {
         None
     }
 
+    /// Whether `real_time` has just gone back after all, since it was far ahead. The times of one
+    /// recording never decrease, so only a recorder that can begin another may ask.
+    fn set_clock_back(&mut self) -> bool {
+        false
+    }
+
     /// Live traffic has randomness. Otherwise every run draws the same values.
     fn real_random(&mut self) -> Option<u64> {
         None

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, Shared, ready},
 };
 use serde::Serialize;
 use tokio::{
@@ -129,6 +129,13 @@ impl Uploader {
         }
     }
 
+    /// For a guest that is not being recorded. It stores nothing, and asks for no end.
+    pub(crate) fn discarding(storage: &Storage) -> Uploader {
+        let uploader = Uploader::new(storage, None, Slack::NONE);
+        _ = uploader.writer.failure.set(Error::Cancelled);
+        uploader
+    }
+
     pub(crate) fn writer(&self) -> &Arc<Writer> {
         &self.writer
     }
@@ -171,18 +178,17 @@ impl Uploader {
         self.save - 1
     }
 
-    /// Every error is also kept for [`check`](Self::check).
-    pub(crate) fn upload(&mut self, content: Bytes) -> Result<Ticket, Error> {
+    /// A failure shows in the ticket and in [`check`](Self::check), so it leaves no writer half way.
+    pub(crate) fn upload(&mut self, content: Bytes) -> Ticket {
         self.upload_stamped(content, self.stamp)
     }
 
-    pub(crate) fn upload_stamped(
-        &mut self,
-        content: Bytes,
-        stamp: Option<Stamp>,
-    ) -> Result<Ticket, Error> {
-        self.writer.check_failure()?;
-        let room = self.wait_for_room(content.len()).map_err(|error| self.writer.fail(error))?;
+    pub(crate) fn upload_stamped(&mut self, content: Bytes, stamp: Option<Stamp>) -> Ticket {
+        let room =
+            match self.writer.check_failure().and_then(|()| self.wait_for_room(content.len())) {
+                Ok(room) => room,
+                Err(error) => return Ticket(ready(Err(self.writer.fail(error))).boxed().shared()),
+            };
         let part = Part { kind: PartKind::Chunk, save: self.save };
         while self.unsettled.pop_front_if(|ticket| ticket.is_settled()).is_some() {}
         if self.unsettled.is_empty() {
@@ -207,7 +213,7 @@ impl Uploader {
         });
         let ticket = Ticket(task.join().boxed().shared());
         self.unsettled.push_back(ticket.clone());
-        Ok(ticket)
+        ticket
     }
 
     fn wait_for_room(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Error> {

@@ -1,10 +1,9 @@
 //! Where a new recording goes, and how it is announced.
 
 use std::{
-    io::ErrorKind,
     ops::ControlFlow,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -13,18 +12,18 @@ use bytesize::ByteSize;
 use contrail_api::NewUpload;
 use contrail_recording::{
     Ending, Error, LatestEvent, Notice, Options, Progress, Recording, RecordingId, Reserve,
-    Retention, Saving, Traffic, record_and_save, serve_unrecorded,
+    Retention, Saving, Sequels, Traffic, record_and_save, record_service,
 };
-use contrail_spool::{Address, Spool, recording_store};
+use contrail_spool::{Address, Login, Spool, recording_store};
+use futures::future::join_all;
 use indicatif::{HumanCount, ProgressBar};
 use object_store::ObjectStore;
 
 use super::info;
 use crate::{
     cluster::{self, Cluster},
-    exit::bad_input,
     output,
-    preparation::Preparation,
+    preparation::{Preparation, Preparations},
     progress::{self, say_later},
     pulse::Pulse,
     recording_folder::RecordingFolder,
@@ -123,33 +122,18 @@ impl Destination {
         signals: &Signals,
     ) -> anyhow::Result<RecordingId> {
         let login = self.cluster.login()?;
-        let address = Address::new(&login, self.name(), self.labels.iter().cloned().collect());
-        let no_spool = format!("cannot make a spool in {} (--spool moves it)", root.display());
         // Leftovers may be what has filled the disk, so they are sent even if no spool can be made.
         let leftovers = Leftovers::start(root, login.clone());
-        let made = Arc::<OnceLock<Arc<Spool>>>::default();
-        let to_flush = made.clone();
-        // Only the cluster's acknowledgement makes a length saved, so the spool's is not announced.
-        let saving = run.saving_to_disk(move |notice| match notice {
-            Notice::Saved(_) => {}
-            Notice::NotSaved(_) => announce(notice),
-            Notice::EndedEarly(_) => to_flush.get().into_iter().for_each(|spool| spool.flush()),
+        let is_service = traffic.real_time().is_some();
+        let newest = Arc::default();
+        let mut spools = Preparations::new(root, |earlier| {
+            if earlier > 0 {
+                mention_sequel(format!("as a new run of {}", self.name()));
+            }
+            self.prepare_spool(run, root, login.clone(), is_service, Arc::clone(&newest))
         });
-        let (retention, latest_event) = (saving.retention.clone(), saving.latest_event.clone());
-        let (root, reserve) = (root.to_owned(), saving.reserve.clone().unwrap_or_default());
-        let is_service = is_live(&mut *traffic);
-        let preparation = Preparation::start(move || {
-            let spool =
-                Spool::create_for(&root, &address, retention, latest_event).context(no_spool)?;
-            reserve.fill(spool.path());
-            _ = made.set(spool.clone());
-            let store = if is_service { spool.store() } else { spool.paced_store() };
-            Ok((Spooling::start(spool, address, login), store))
-        });
-        let preparation =
-            preparation.await.map_err(|error| run.cannot_begin(&mut *traffic, error))?;
-
-        let outcome = run.record(preparation.store(), &mut *traffic, Some(saving));
+        let first = spools.first().await?;
+        let outcome = run.record_all(first, &mut *traffic, &mut spools);
         // The service's next process needs the port, and the upload may take hours yet.
         drop(traffic);
         if is_service && outcome.as_ref().is_ok_and(|run| run.facts().end == Ending::Fault) {
@@ -157,16 +141,56 @@ impl Destination {
             signals.exit_soon.cancel();
         }
         let id = outcome.map(|recording| recording.id());
-        let spooling = preparation.finish().await?;
-        let path = spooling.spool.path().to_owned();
-        let sent = spooling.finish(signals).await;
+        let mut sent = Ok(());
+        let finish = async |spooling: anyhow::Result<Spooling>| spooling?.finish(signals).await;
+        for outcome in join_all(spools.finish().await.into_iter().map(finish)).await {
+            if let (Err(_), Err(error)) = (&sent, &outcome) {
+                say_later(format!("warning: {error:#}"));
+            }
+            sent = sent.and(outcome.map(drop));
+        }
         if sent.is_ok() {
             leftovers.finish(signals).await?;
         }
         if let (Err(error), Err(_)) = (&id, &sent) {
-            say!("warning: {error}");
+            say_later(format!("warning: {error}"));
         }
-        sent.and(id.map_err(|error| failure(error, path.display())))
+        sent.and(id.map_err(|error| failure(error, root.display())))
+    }
+
+    fn prepare_spool(
+        &self,
+        run: &Run<'_>,
+        root: &Path,
+        login: Login,
+        is_service: bool,
+        newest: Arc<Mutex<Option<Arc<Spool>>>>,
+    ) -> (Preparation<Spooling>, Saving) {
+        let made = Arc::<OnceLock<Arc<Spool>>>::default();
+        let spool = made.clone();
+        // Only the cluster's acknowledgement makes a length saved, so the spool's is not announced.
+        let saving = run.saving_to_disk(move |notice| match notice {
+            Notice::Saved(_) => {}
+            Notice::NotSaved(_) => announce(notice),
+            Notice::EndedEarly(_) => spool.get().into_iter().for_each(|spool| spool.flush()),
+            Notice::Closed => spool.get().into_iter().for_each(|spool| spool.close()),
+        });
+        let (retention, latest_event) = (saving.retention.clone(), saving.latest_event.clone());
+        let (root, reserve) = (root.to_owned(), saving.reserve.clone().unwrap_or_default());
+        let address = Address::new(&login, self.name(), self.labels.iter().cloned().collect());
+        let earlier = newest.lock().expect("no holder panics").clone();
+        let address = earlier.iter().fold(address, |address, spool| spool.pass_on(address));
+        let preparation = Preparation::start(move || {
+            let no_spool = format!("cannot make a spool in {} (--spool moves it)", root.display());
+            let spool =
+                Spool::create_for(&root, &address, retention, latest_event).context(no_spool)?;
+            reserve.fill(spool.path());
+            _ = made.set(spool.clone());
+            *newest.lock().expect("no holder panics") = Some(spool.clone());
+            let store = if is_service { spool.store() } else { spool.paced_store() };
+            Ok((Spooling::start(spool, address, login), store))
+        });
+        (preparation, saving)
     }
 
     fn name(&self) -> String {
@@ -188,25 +212,50 @@ impl Run<'_> {
         path: &Path,
         mut traffic: Box<dyn Traffic>,
     ) -> anyhow::Result<Recording> {
+        let mut folders = Preparations::new(path, |earlier| {
+            if earlier == 0 {
+                return self.prepare_folder(path.into());
+            }
+            let part = path.join(format!("part-{}", earlier + 1));
+            mention_sequel(format!("into {}", part.display()));
+            self.prepare_folder(part)
+        });
+        let first = folders.first().await?;
+        let outcome = self.record_all(first, &mut *traffic, &mut folders);
+        drop(traffic);
+        let mut folders = folders.finish().await;
+        if let (Ok(recording), Ok((_, pulse))) = (&outcome, &mut folders[0]) {
+            pulse.end_with(recording);
+        }
+        if !outcome.as_ref().is_err_and(Error::is_bad_input) {
+            folders.iter_mut().flatten().for_each(|(folder, _)| folder.keep_chunks());
+        }
+        folders.into_iter().try_for_each(|folder| folder.map(drop))?;
+        outcome.map_err(|error| failure(error, path.display()))
+    }
+
+    fn prepare_folder(&self, path: PathBuf) -> (Preparation<(RecordingFolder, Pulse)>, Saving) {
         let saving = self.saving_to_disk(announce);
-        let (own_path, latest_event) = (path.to_owned(), saving.latest_event.clone());
+        let latest_event = saving.latest_event.clone();
         let reserve = saving.reserve.clone().unwrap_or_default();
         let preparation = Preparation::start(move || {
-            let folder = claim(&own_path)?;
-            reserve.fill(&own_path);
-            let store = recording_store(&own_path).map_err(|it| failure(it, own_path.display()))?;
-            Ok(((folder, Pulse::start(&own_path, latest_event)), store))
+            let folder = claim(&path)?;
+            reserve.fill(&path);
+            let store = recording_store(&path).map_err(|it| failure(it, path.display()))?;
+            Ok(((folder, Pulse::start(&path, latest_event)), store))
         });
-        let preparation =
-            preparation.await.map_err(|error| self.cannot_begin(&mut *traffic, error))?;
-        let outcome = self.record(preparation.store(), &mut *traffic, Some(saving));
-        drop(traffic);
-        let (mut folder, mut pulse) = preparation.finish().await?;
-        let outcome = outcome.inspect(|recording| pulse.end_with(recording));
-        if !outcome.as_ref().is_err_and(Error::is_bad_input) {
-            folder.keep_chunks();
-        }
-        outcome.map_err(|error| failure(error, path.display()))
+        (preparation, saving)
+    }
+
+    fn record_all(
+        &self,
+        (store, saving): (Arc<dyn ObjectStore>, Saving),
+        traffic: &mut dyn Traffic,
+        sequels: &mut dyn Sequels,
+    ) -> Result<Recording, Error> {
+        self.with_progress(|report| {
+            record_service(store, self.elf, traffic, &self.options, report, saving, sequels)
+        })
     }
 
     fn record(
@@ -215,7 +264,18 @@ impl Run<'_> {
         traffic: &mut dyn Traffic,
         saving: Option<Saving>,
     ) -> Result<Recording, Error> {
-        let Run { elf, options, bar, .. } = self;
+        let Run { elf, options, .. } = self;
+        self.with_progress(|report| match saving {
+            Some(saving) => record_and_save(store, elf, traffic, options, report, saving),
+            None => contrail_recording::record(store, elf, traffic, options, report),
+        })
+    }
+
+    fn with_progress<T>(
+        &self,
+        record: impl FnOnce(&mut dyn FnMut(Progress) -> ControlFlow<()>) -> T,
+    ) -> T {
+        let bar = &self.bar;
         let is_shown = !bar.is_hidden();
         let report = &mut |Progress { instructions, stored_bytes, .. }| {
             let (instructions, stored) = (HumanCount(instructions.0), ByteSize(stored_bytes));
@@ -227,10 +287,7 @@ impl Run<'_> {
             }
             ControlFlow::Continue(())
         };
-        let outcome = match saving {
-            Some(saving) => record_and_save(store, elf, traffic, options, report, saving),
-            None => contrail_recording::record(store, elf, traffic, options, report),
-        };
+        let outcome = record(report);
         let bar = bar.clone();
         progress::later(move || bar.finish_and_clear());
         outcome
@@ -242,7 +299,7 @@ impl Run<'_> {
             let Notice::EndedEarly(reason) = notice else { return };
             say_later(format!(
                 "RECORDING STOPPED: {reason}. What is saved so far is kept. The service goes on, \
-                 but is NOT RECORDED until it is started again."
+                 but is NOT RECORDED until a new recording begins."
             ));
         };
         Saving {
@@ -254,34 +311,12 @@ impl Run<'_> {
             latest_event: LatestEvent::default(),
         }
     }
-
-    /// A folder that is wrongly chosen is refused at once. A disk that is full or broken keeps no
-    /// service from running, and its error is returned when that has ended.
-    fn cannot_begin(&self, traffic: &mut dyn Traffic, error: anyhow::Error) -> anyhow::Error {
-        let of_disk = match error.downcast_ref() {
-            Some(contrail_spool::Error::Disk(cause)) => Some(cause),
-            _ => error.downcast_ref::<std::io::Error>(),
-        };
-        let is_trouble = of_disk.is_some_and(|cause| {
-            use ErrorKind::{FileTooLarge, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
-            matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge | ReadOnlyFilesystem)
-                || rustix::io::Errno::from_io_error(cause) == Some(rustix::io::Errno::IO)
-        });
-        if !is_trouble {
-            return error;
-        }
-        say_later(format!("RECORDING STOPPED: {error:#}. The service runs, but is NOT RECORDED."));
-        if is_live(traffic) {
-            return serve_unrecorded(self.elf, traffic).map_or_else(bad_input, |()| error);
-        }
-        // Whoever writes to a pipe is blocked or killed if nobody reads it.
-        _ = traffic.finish();
-        error
-    }
 }
 
-fn is_live(traffic: &mut dyn Traffic) -> bool {
-    traffic.real_time().is_some()
+fn mention_sequel(place: String) {
+    say_later(format!(
+        "RECORDING AGAIN, {place}. It begins with the service's present state, and lacks all earlier events."
+    ));
 }
 
 fn claim(path: &Path) -> anyhow::Result<RecordingFolder> {
@@ -300,7 +335,7 @@ fn announce(notice: Notice<'_>) {
         Notice::Saved(manifest) => mention_length(manifest),
         Notice::NotSaved(error) => say_later(format!("Still recording, but {error}")),
         // The recorder returns that error.
-        Notice::EndedEarly(_) => {}
+        Notice::EndedEarly(_) | Notice::Closed => {}
     }
 }
 

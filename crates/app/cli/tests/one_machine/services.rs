@@ -427,19 +427,28 @@ fn a_warning_about_a_client_does_not_wait_for_standard_error() {
 
 #[test]
 fn a_service_is_recorded_again_once_its_disk_has_room() {
-    const SYMPTOM: &str = "its later replies are in no recording";
-    let folder = Folder::new();
-    let mut recorder =
-        Recorder::serve(&folder, "ulimit -Sf 2; exec", "--out rec --checkpoint-every 14");
-    recorder.talk(50);
-    recorder.says("RECORDING STOPPED");
-    recorder.talk(1);
-    folder.ok(&format!("prlimit --pid {} --fsize=unlimited", recorder.process.id()));
-    let client = recorder.client.as_mut().unwrap();
-    client.write_all(b"once more").and_then(|()| client.read_exact(&mut [0; 9])).unwrap();
-    recorder.signal(Signal::TERM);
-    recorder.status();
-    let found = folder.run("contrail events rec --outputs --contains 'once more'").stdout;
-    let is_found = String::from_utf8_lossy(&found).contains("once more");
-    contrail_testkit::open_bug("K4", SYMPTOM, || assert!(is_found, "{SYMPTOM}"));
+    // With no room at all, the first recording never begins.
+    for (blocks, options, place) in [
+        (2, "--out rec", "rec/part-2"),
+        (0, "--out rec", "rec/part-2"),
+        (0, UPLOAD, "state/contrail/spool/*"),
+    ] {
+        let folder = Folder::new();
+        let _node = silent_cluster(&folder);
+        let options = format!("{options} --checkpoint-every 14");
+        let mut recorder =
+            Recorder::serve(&folder, &format!("ulimit -Sf {blocks}; exec"), &options);
+        recorder.talk(50);
+        recorder.says("RECORDING STOPPED");
+        recorder.talk(1);
+        folder.ok(&format!("prlimit --pid {} --fsize=unlimited", recorder.process.id()));
+        recorder.says("RECORDING AGAIN");
+        let client = recorder.client.as_mut().unwrap();
+        client.write_all(b"once more").and_then(|()| client.read_exact(&mut [0; 9])).unwrap();
+        recorder.signal(Signal::TERM);
+        assert_ne!(recorder.status(), Some(0));
+        folder.ok(&format!("contrail replay {place}"));
+        let found = folder.ok(&format!("contrail events {place} --outputs --contains 'once more'"));
+        assert!(found.contains("once more"), "{found}");
+    }
 }

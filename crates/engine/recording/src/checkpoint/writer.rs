@@ -1,6 +1,6 @@
 //! Taking checkpoints, on the guest's thread: it compares and copies, and others compress.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use contrail_machine::{InstructionCount, Machine, Memory, PAGE_SIZE, Program};
 
@@ -79,7 +79,7 @@ impl CheckpointWriter {
         machine: &mut Machine,
         may_end_a_tail: bool,
         uploader: &mut Uploader,
-    ) -> Result<Option<Start>, Error> {
+    ) -> Option<Start> {
         self.before_last = may_end_a_tail.then(|| self.stream.mark());
         let changed = machine.memory.take_changed_pages();
         let cpu = postcard::to_stdvec(&machine.cpu).expect("numbers always encode");
@@ -91,14 +91,17 @@ impl CheckpointWriter {
 
         let start = self.stream.len();
         if is_key {
-            self.stream.cut(uploader)?;
+            self.stream.cut(uploader);
         }
-        encode(&cpu, delta, memory, |bytes| self.stream.write(bytes, uploader))?;
+        let Ok(()) = encode::<Infallible>(&cpu, delta, memory, |bytes| {
+            self.stream.write(bytes, uploader);
+            Ok(())
+        });
         let size = self.stream.len() - start;
         self.chain_allowance =
             if is_key { chain_allowance(size) } else { self.chain_allowance - size };
         if self.stream.pending().len() >= MIN_CHUNK_BYTES {
-            self.stream.cut(uploader)?;
+            self.stream.cut(uploader);
         }
         let checkpoint = Checkpoint {
             instructions: machine.cpu.instructions,
@@ -109,7 +112,16 @@ impl CheckpointWriter {
         };
         uploader.count_in_manifest(&checkpoint);
         self.checkpoints.push(checkpoint);
-        Ok(is_key.then(|| Start::at(&machine.cpu, start)))
+        is_key.then(|| Start::at(&machine.cpu, start))
+    }
+
+    /// Writes a key, with which all later drafts begin.
+    pub(crate) fn begin_again(&mut self, machine: &mut Machine, uploader: &mut Uploader) -> Start {
+        (self.stream, self.checkpoints) = Default::default();
+        self.end_chain();
+        let start = self.write(machine, false, uploader).expect("it follows no chain");
+        self.stream.cut(uploader);
+        start
     }
 
     /// The checkpoints so far, their stream, and the hash of the machine's state.
@@ -118,16 +130,16 @@ impl CheckpointWriter {
         machine: &Machine,
         open_chunks: OpenChunks,
         uploader: &mut Uploader,
-    ) -> Result<(Vec<Checkpoint>, Vec<Ticket>, StateHash), Error> {
+    ) -> (Vec<Checkpoint>, Vec<Ticket>, StateHash) {
         let is_tail_at_last =
             open_chunks == OpenChunks::Copy && self.last() == machine.cpu.instructions;
         let stream = if is_tail_at_last {
             let mark = self.before_last.clone().expect("no tail ends at a saved checkpoint");
-            self.stream.draft_to(mark, uploader)?
+            self.stream.draft_to(mark, uploader)
         } else {
-            self.stream.draft(open_chunks, uploader)?
+            self.stream.draft(open_chunks, uploader)
         };
-        Ok((self.checkpoints.clone(), stream, self.hasher.preview(machine)))
+        (self.checkpoints.clone(), stream, self.hasher.preview(machine))
     }
 }
 
@@ -154,12 +166,12 @@ impl CheckpointEncoder {
 }
 
 /// Without a `delta`, the checkpoint is a key.
-fn encode(
+fn encode<E>(
     cpu: &[u8],
     delta: Option<Vec<&[u8]>>,
     memory: &Memory,
-    mut write: impl FnMut(&[u8]) -> Result<(), Error>,
-) -> Result<(), Error> {
+    mut write: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<(), E> {
     write(&[cpu.len() as u8])?;
     write(cpu)?;
     if let Some(pieces) = delta {

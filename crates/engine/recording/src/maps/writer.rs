@@ -88,11 +88,7 @@ impl MapWriter {
         self.span.map_part(self.part).end.min(InstructionCount(now.0 + TURN_INSTRUCTIONS))
     }
 
-    pub(crate) fn follow(
-        &mut self,
-        now: InstructionCount,
-        uploader: &mut Uploader,
-    ) -> Result<(), Error> {
+    pub(crate) fn follow(&mut self, now: InstructionCount, uploader: &mut Uploader) {
         let ends_part = now == self.span.map_part(self.part).end;
         if ends_part {
             self.marker.flush();
@@ -105,20 +101,19 @@ impl MapWriter {
         self.part += usize::from(ends_part);
         // The tiles are taken at a moment of the run and not of the host, and by then are ready.
         if self.part >= MAP_PARTS as usize / 2 || now == self.span.end {
-            self.upload_tiles(uploader)?;
+            self.upload_tiles(uploader);
         }
         if now == self.span.end {
             self.work.send(Work::EndMap).expect(GATHERER_LIVES);
             let span = Span::new(now.0, now.0.saturating_add(self.instructions));
             (self.span, self.part, self.is_owed_tiles) = (span, 0, true);
         }
-        Ok(())
     }
 
     /// Every map whose span has ended.
-    pub(crate) fn draft(&mut self, uploader: &mut Uploader) -> Result<MapsDraft, Error> {
-        self.upload_tiles(uploader)?;
-        Ok(MapsDraft { instructions: self.instructions, tiles: self.tiles.clone() })
+    pub(crate) fn draft(&mut self, uploader: &mut Uploader) -> MapsDraft {
+        self.upload_tiles(uploader);
+        MapsDraft { instructions: self.instructions, tiles: self.tiles.clone() }
     }
 
     /// Later drafts lack the maps that have ended by `start`.
@@ -127,19 +122,18 @@ impl MapWriter {
     }
 
     /// A failure loses a write, so no manifest can follow it and list only some tiles of a map.
-    fn upload_tiles(&mut self, uploader: &mut Uploader) -> Result<(), Error> {
+    fn upload_tiles(&mut self, uploader: &mut Uploader) {
         if std::mem::take(&mut self.is_owed_tiles) {
             // Any save may ask for the tiles, and must leave no trace in them.
             let end = self.span.start;
             let stamp = self.is_stamped.then_some(Stamp::Lasting(InstructionCount(end.0 - 1)));
             for CutTile { stored, first_line } in self.finished.recv().expect(GATHERER_LIVES) {
-                let ticket = uploader.upload_stamped(stored.into(), stamp)?;
+                let ticket = uploader.upload_stamped(stored.into(), stamp);
                 self.tiles.push(TileDraft { ticket, first_line, end });
                 uploader.count_chunk_in_manifest();
                 uploader.count_in_manifest(&first_line);
             }
         }
-        Ok(())
     }
 }
 

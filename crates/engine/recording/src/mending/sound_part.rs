@@ -95,7 +95,7 @@ impl Recording {
             let mut reader = StreamReader::new(self.storage(), stream, "a stream");
             reader.seek(last_start..end);
             let content = reader.read((end - last_start) as usize)?.to_vec();
-            pieces.push(uploader.upload(content.into())?.wait()?);
+            pieces.push(uploader.upload(content.into()).wait()?);
         }
         Ok(pieces.into())
     }
@@ -111,12 +111,12 @@ impl Recording {
         };
         let (mut events, mut tail) = (Cursor::new(self, side, is_cut), IndexWriter::default());
         while let Some(event) = events.find(|event| event.instruction < end)? {
-            tail.write(&event, uploader)?;
+            tail.write(&event, uploader);
         }
         let log = self.contents().log(side);
         let mut index = log.index.to_vec();
         index.retain(|block| block.summary.instructions.last < end.0);
-        index.extend(Block::from_draft(&tail.draft(OpenChunks::Copy, uploader)?)?.iter());
+        index.extend(Block::from_draft(&tail.draft(OpenChunks::Copy, uploader))?.iter());
         let len = index.last().map_or(0, |last| last.summary.positions.last + 1);
         Ok(Log { bytes: self.stream_until(&log.bytes, len, uploader)?, index: index.into() })
     }

@@ -1,15 +1,10 @@
-//! Answering a guest's calls from its traffic, whether or not the run is being recorded.
+//! Answering a guest's calls from its traffic.
 
-use std::sync::Arc;
-
-use contrail_jit::Native;
 use contrail_machine::{
-    CLOCK_CHANNEL, Channel, Cpu, InputCall, InstructionCount, Machine, Memory, Program,
-    RANDOM_CHANNEL, Received, Time, World,
+    CLOCK_CHANNEL, Channel, Cpu, InputCall, RANDOM_CHANNEL, Received, Time, World,
 };
 
-use super::SLICE_INSTRUCTIONS;
-use crate::{Error, Traffic, TrafficError};
+use crate::{Traffic, TrafficError};
 
 /// A world that logs nothing.
 pub(super) struct Calls<'a> {
@@ -23,27 +18,9 @@ pub(super) struct Calls<'a> {
 #[derive(Default)]
 struct SplitMix64(u64);
 
-/// Runs a guest to its end and records nothing, for a service whose recording cannot begin.
-pub fn serve_unrecorded(elf: &[u8], traffic: &mut dyn Traffic) -> Result<(), Error> {
-    let memory = Memory::new().map_err(Error::host)?;
-    Calls::new(traffic).serve(&mut Machine::new(Arc::new(Program::load(elf)?), memory))
-}
-
 impl<'a> Calls<'a> {
     pub(super) fn new(traffic: &'a mut dyn Traffic) -> Calls<'a> {
         Calls { traffic, now: Time(0), random: SplitMix64::default(), buffer: Vec::new() }
-    }
-
-    /// Runs the guest from where it is to its end.
-    pub(super) fn serve(&mut self, machine: &mut Machine) -> Result<(), Error> {
-        let native = Native::of(machine.program());
-        loop {
-            let until = InstructionCount(machine.cpu.instructions.0 + SLICE_INSTRUCTIONS);
-            let end = machine.run(until, self, &mut native.plain(&mut ()))?;
-            if end.is_some() || self.traffic.has_lost_patience() {
-                return Ok(());
-            }
-        }
     }
 }
 

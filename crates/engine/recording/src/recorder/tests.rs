@@ -1,7 +1,9 @@
 //! The limits that a continuous recorder reaches only after days, made small.
 
 use std::{
+    cell::RefCell,
     num::NonZero,
+    rc::Rc,
     sync::atomic::{AtomicUsize, Ordering},
 };
 
@@ -13,7 +15,7 @@ use object_store::{Extensions, ObjectStoreExt, path::Path};
 use tokio_util::sync::CancellationToken;
 
 use super::*;
-use crate::{Ending, WholeObjects};
+use crate::{Ending, Facts, WholeObjects};
 
 fn ping() -> Message {
     Message { time: Time(1), channel: Channel(1), bytes: "ping".into() }
@@ -386,4 +388,104 @@ fn a_hung_disk_does_not_hold_up_a_pipes_writer() {
     let outcome =
         record_with(disk.into_store(), &echo_elf(8), &mut traffic, &options, go_on, saving);
     assert!(outcome.unwrap_err().is_transient());
+}
+
+/// The stores of a service's later recordings.
+#[derive(Clone, Default)]
+struct LaterStores(Rc<RefCell<Vec<Arc<InMemory>>>>);
+
+impl Sequels for LaterStores {
+    fn has_room(&mut self) -> bool {
+        true
+    }
+
+    fn begin(&mut self) -> (Arc<dyn ObjectStore>, Saving) {
+        let store = Arc::new(InMemory::new());
+        self.0.borrow_mut().push(store.clone());
+        (store, Saving { has_interim_saves: true, ..Saving::continuous(Box::new(|_| {})) })
+    }
+}
+
+/// Live traffic that falls silent half way, until a second recording has begun.
+struct TwoHalves {
+    clients: Busy,
+    later: LaterStores,
+    has_wrong_clock: bool,
+}
+
+impl TwoHalves {
+    const HALF: usize = 200;
+
+    fn is_silent(&self) -> bool {
+        self.clients.replies == TwoHalves::HALF && self.later.0.borrow().is_empty()
+    }
+
+    /// Gives the outcome, once it has checked that the second recording has just the second half.
+    fn record(first: Arc<dyn ObjectStore>, has_wrong_clock: bool) -> Result<Recording, Error> {
+        let (mut later, messages) = (LaterStores::default(), vec![ping(); 2 * TwoHalves::HALF]);
+        let clients = Busy { messages: Messages::new(messages.clone()), replies: 0 };
+        let traffic = &mut TwoHalves { clients, later: later.clone(), has_wrong_clock };
+        let options =
+            Options { map_instructions: NonZero::new(64), ..Options::checkpoint_every(99) };
+        let (elf, go_on) = (echo_elf(8), &mut |_| ControlFlow::Continue(()));
+        let saving = Saving::continuous(Box::new(|_| {}));
+        let outcome = record_service(first, &elf, traffic, &options, go_on, saving, &mut later);
+
+        let sequel = block_on(Recording::open(later.0.borrow()[0].clone())).unwrap();
+        sequel.verify(NonZero::<usize>::MIN, &|_| ()).unwrap();
+        assert_eq!([sequel.start().inputs, sequel.start().outputs], [TwoHalves::HALF as u64; 2]);
+        let whole = record_in_memory(&elf, messages, &options).unwrap();
+        assert_eq!(*sequel.facts(), Facts { start: sequel.start(), ..whole.facts().clone() });
+        outcome
+    }
+}
+
+impl Traffic for TwoHalves {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        let time = self.real_time().unwrap();
+        Ok(self.clients.receive(cpu, capacity)?.map(|message| Received { time, ..message }))
+    }
+
+    fn can_fall_silent(&self) -> bool {
+        true
+    }
+
+    fn wait_until(&mut self, deadline: Instant) -> bool {
+        if self.is_silent() {
+            std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+        }
+        !self.is_silent()
+    }
+
+    fn send(&mut self, channel: Channel, bytes: &[u8]) {
+        self.clients.send(channel, bytes);
+    }
+
+    fn real_time(&mut self) -> Option<Time> {
+        Some(Time(if self.has_wrong_clock { 9 } else { 1 }))
+    }
+
+    fn set_clock_back(&mut self) -> bool {
+        self.is_silent() && std::mem::take(&mut self.has_wrong_clock)
+    }
+}
+
+#[test]
+fn a_service_is_recorded_again_whichever_write_has_failed() {
+    for fault_at in 0..12 {
+        let fault = DiskFault::Broken;
+        let disk = Disk { objects: Arc::default(), writes: 0.into(), fault_at, fault };
+        assert!(TwoHalves::record(disk.into_store(), false).unwrap_err().is_transient());
+    }
+}
+
+#[test]
+fn a_clock_that_goes_back_divides_a_run_between_two_recordings_with_no_gap() {
+    let store = Arc::new(InMemory::new());
+    let second = TwoHalves::record(store.clone(), true).unwrap();
+    let first = block_on(Recording::open(store)).unwrap();
+    first.verify(NonZero::<usize>::MIN, &|_| ()).unwrap();
+    assert_eq!(first.span().end, second.span().start);
+    let times = [first, second].map(|it| it.manifest().times().unwrap());
+    assert_eq!(times, [(Time(9), Time(9)), (Time(1), Time(1))]);
 }

@@ -29,6 +29,8 @@ pub(super) enum Chore {
     Checkpoint,
     Length,
     InterimSave,
+    /// A look at whether the recording is to end, or another to begin.
+    Review,
 }
 
 /// A limit in the host's time, which counts only once the guest has run past `after`.
@@ -47,13 +49,14 @@ pub(super) struct LiveWorld<'a> {
     /// which it is then waiting.
     pub(super) next_checkpoint: Option<Timer<Instant>>,
     pub(super) next_interim_save: Option<Timer<Instant>>,
+    pub(super) next_review: Option<Timer<Instant>>,
     /// A length is due once the guest's waits in `recv` add up to this.
     pub(super) patience: Option<Timer<Duration>>,
     /// A length is also due once this much has been stored.
     pub(super) next_length_bytes: u64,
     /// The recording ends once the manifest's lists take more.
     pub(super) max_listed_bytes: u64,
-    latest_event: super::LatestEvent,
+    pub(super) latest_event: super::LatestEvent,
     next_patience_check: Instant,
     /// Whether the guest's last call was a `recv`, which has just seen to the chores.
     has_just_received: bool,
@@ -86,6 +89,7 @@ impl<'a> LiveWorld<'a> {
             outputs: LogWriter { index: IndexWriter::default(), bytes: output_bytes },
             next_checkpoint: None,
             next_interim_save: None,
+            next_review: None,
             patience: None,
             next_length_bytes: u64::MAX,
             max_listed_bytes,
@@ -109,9 +113,13 @@ impl<'a> LiveWorld<'a> {
         deadlines.find(|&(deadline, _)| deadline <= now).map(|(_, chore)| chore)
     }
 
-    fn deadlines(&self, cpu: &Cpu) -> [Option<(Instant, Chore)>; 2] {
-        [(self.next_checkpoint, Chore::Checkpoint), (self.next_interim_save, Chore::InterimSave)]
-            .map(|(timer, chore)| Some((timer?.limit_at(cpu)?, chore)))
+    fn deadlines(&self, cpu: &Cpu) -> [Option<(Instant, Chore)>; 3] {
+        [
+            (self.next_checkpoint, Chore::Checkpoint),
+            (self.next_interim_save, Chore::InterimSave),
+            (self.next_review, Chore::Review),
+        ]
+        .map(|(timer, chore)| Some((timer?.limit_at(cpu)?, chore)))
     }
 
     /// Gives the chore that falls due before the guest's next message comes, if any does.
@@ -125,14 +133,14 @@ impl<'a> LiveWorld<'a> {
         if let Some(chore) = self.overdue(cpu, began) {
             return Some(chore);
         }
-        let [checkpoint, interim_save] = self.deadlines(cpu);
+        let [checkpoint, interim_save, review] = self.deadlines(cpu);
         // A checkpoint that is coming will save the run anyway.
         let patience = patience.filter(|_| checkpoint.is_none());
         if patience.is_some() && self.calls.traffic.wait_until(began) {
             return None;
         }
         let length = patience.and_then(|left| Some((began.checked_add(left)?, Chore::Length)));
-        let deadlines = [checkpoint, length, interim_save].into_iter().flatten();
+        let deadlines = [checkpoint, length, interim_save, review].into_iter().flatten();
         let (deadline, chore) = deadlines.min_by_key(|&(deadline, _)| deadline)?;
         let has_come = self.calls.traffic.wait_until(deadline);
         if let Some((timer, left)) = self.patience.as_mut().zip(patience) {
@@ -218,13 +226,9 @@ impl From<Error> for Interruption {
 }
 
 impl LogWriter {
-    pub(super) fn draft(
-        &mut self,
-        open_chunks: OpenChunks,
-        uploader: &mut Uploader,
-    ) -> Result<LogDraft, Error> {
-        let index = self.index.draft(open_chunks, uploader)?;
-        Ok(LogDraft { index, bytes: self.bytes.draft(open_chunks, uploader)? })
+    pub(super) fn draft(&mut self, open_chunks: OpenChunks, uploader: &mut Uploader) -> LogDraft {
+        let index = self.index.draft(open_chunks, uploader);
+        LogDraft { index, bytes: self.bytes.draft(open_chunks, uploader) }
     }
 
     pub(super) fn drop_before(&mut self, start: Start, side: Side) {
@@ -239,6 +243,7 @@ impl LogWriter {
 
     /// The call has had its effect, so it must succeed. The uploader keeps a failure for the next call.
     fn write(&mut self, event: &Event, bytes: &[u8], uploader: &mut Uploader) {
-        _ = self.index.write(event, uploader).and_then(|()| self.bytes.write(bytes, uploader));
+        self.index.write(event, uploader);
+        self.bytes.write(bytes, uploader);
     }
 }

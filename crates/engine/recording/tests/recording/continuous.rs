@@ -26,7 +26,7 @@ fn listener() -> (Listener, mpsc::Receiver<Heard>) {
     let tell = move |notice: Notice<'_>| {
         let saved = match notice {
             Notice::Saved(manifest) => Some((manifest.id(), manifest.prefix())),
-            Notice::NotSaved(_) | Notice::EndedEarly(_) => None,
+            Notice::NotSaved(_) | Notice::EndedEarly(_) | Notice::Closed => None,
         };
         sender.send(saved).unwrap();
     };
