@@ -4,7 +4,7 @@
 //! a lasting overload they would all stay full, and share the same cores. So refusals shrink them:
 //!
 //! - A user who has just been refused finds only [`OVERLOAD_SLOTS`].
-//! - Anybody else finds [`BURST_SLOTS`], less one for each user who has just been refused.
+//! - Anybody else finds [`BURST_SLOTS`], halved for each such user but the first.
 //! - The slots of the one other user who holds most do not count, so no flood keeps others out.
 //!
 //! The first of a burst get their slots before any refusal shows how large it is. So only [`OVERLOAD_SLOTS`] begin
@@ -110,7 +110,10 @@ impl Users {
     fn slots_for(&self, user: &str) -> usize {
         match self.refused_at.contains_key(user) {
             true => OVERLOAD_SLOTS,
-            false => BURST_SLOTS.saturating_sub(self.refused_at.len()).max(NEWCOMER_SLOTS_MIN),
+            false => {
+                let halvings = self.refused_at.len().saturating_sub(1) as u32;
+                BURST_SLOTS.unbounded_shr(halvings).max(NEWCOMER_SLOTS_MIN)
+            }
         }
     }
 

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_testkit::open_bug;
 use futures::future::join_all;
-use tokio::runtime::Builder;
 use tokio::time::{Instant, advance, sleep, sleep_until};
 
 use super::door::{BURST_SLOTS, Door, OVERLOAD_SLOTS, REFUSAL_REMEMBERED_FOR, Slot, TURN_AWAITED};
@@ -63,11 +61,12 @@ async fn few_of_a_burst_that_overflows_the_door_go_on() {
     assert!((OVERLOAD_SLOTS..=OVERLOAD_SLOTS * 3 / 2).contains(&count), "{count} went on");
 }
 
-#[test]
-fn few_of_a_burst_that_overflows_the_door_by_half_go_on() {
-    let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-    let count = runtime.block_on(count_turns(&Door::default(), &users(BURST_SLOTS * 3 / 2)));
-    open_bug("O142", "went on", || assert!(count <= OVERLOAD_SLOTS * 3 / 2, "{count} went on"));
+#[tokio::test(start_paused = true)]
+async fn few_of_a_burst_that_only_just_overflows_the_door_go_on() {
+    for excess in [4, BURST_SLOTS / 2] {
+        let count = count_turns(&Door::default(), &users(BURST_SLOTS + excess)).await;
+        assert!(count <= OVERLOAD_SLOTS * 3 / 2, "{count} went on");
+    }
 }
 
 #[tokio::test(start_paused = true)]
