@@ -1,7 +1,7 @@
 //! A query that follows its flow into other recordings.
 //!
 //! It is saved, admitted and taken over as the query of its first step is. Its coordinator asks the
-//! later steps of the engine, and stores the whole [`Flow`](contrail_flows::Flow) as the answer. A
+//! [later steps](super::flow_steps) of the engine, and stores the whole [`Flow`](contrail_flows::Flow) as the answer. A
 //! successor begins again, with the summaries that the workers still hold. The recordings that may take
 //! part were fixed at its submission, so every attempt finds the same.
 
@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use contrail_answers::Writer;
 use contrail_api::{Across, AnswerSummary, ApiError, ErrorCode, QueryStatus};
 use contrail_catalog::UploadId;
-use contrail_engine::{Admission, Engine, FindExpiredSources, QueryId, Run, Source};
+use contrail_engine::{Admission, Class, Engine, FindExpiredSources, QueryId, Run, Source};
 use contrail_flows::{Outline, Scope, Site};
 use contrail_query::Query;
 use contrail_query::sets::Block;
@@ -21,7 +21,9 @@ use tokio::runtime::Handle;
 use super::Queries;
 use super::attempt::Attempt;
 use super::failures::DEATHS_TO_QUARANTINE;
+use super::flow_steps::{FlowSteps, Step};
 use super::query_store::{Ownership, idempotency_key};
+use super::reads::Place;
 use super::record::{Question, Record, key_conflict, new_id};
 use super::work::Stop;
 use crate::interest::Interest;
@@ -52,6 +54,7 @@ struct ClusterSite {
     source: Source,
     /// It was admitted with the query.
     first_step: Mutex<Option<Run>>,
+    later_steps: FlowSteps,
     memory: Permit,
     runtime: Handle,
     interest: Interest,
@@ -116,6 +119,7 @@ impl Queries {
             engine: self.parts.engine.for_user(&record.user),
             source: question.source(),
             first_step: Some(first_step).into(),
+            later_steps: FlowSteps::new(record.user.clone(), self.overflowing_flows.clone()),
             memory: self.parts.quotas.explanation_memory.empty_permit(&record.user),
             runtime: Handle::current(),
             interest,
@@ -140,18 +144,45 @@ impl ClusterSite {
         self.interest.block_on(work).unwrap_or(Err(Stop::LetGo))
     }
 
-    /// The flow has been accepted, so no step of it is refused.
-    async fn start_step(&self, recording: RecordingId, query: &Query) -> Result<Run, Stop> {
-        let admitted = self.first_step.lock().unwrap().take();
-        // The flow may go through a longer length of the run than the one that was asked about.
-        if let Some(run) = admitted.filter(|_| recording == self.record.recording()) {
-            return Ok(run);
-        }
+    async fn start_later_step(
+        &self,
+        recording: RecordingId,
+        query: &Query,
+    ) -> Result<Step<'_, Run, Option<Place>>, Stop> {
         let pin = self.queries.query_store.pin_as_used(self.id, &self.record.user, recording);
         tokio::try_join!(pin, self.queries.find_workers(recording, query.policy))
             .map_err(|_| Stop::Postponed)?;
-        let attempt = (0, self.record.failures.lost().len() >= DEATHS_TO_QUARANTINE);
-        Ok(self.engine.resume(new_id(), attempt, recording, query.clone(), self.source).await?)
+        let is_suspect = self.record.failures.lost().len() >= DEATHS_TO_QUARANTINE;
+        let submit = async |admission| {
+            let (id, query) = (new_id(), query.clone());
+            if admission == Admission::Ask && !is_suspect {
+                return self.engine.admit(id, recording, query, self.source).await;
+            }
+            let run = self.engine.resume(id, (0, is_suspect), recording, query, self.source);
+            run.await?.admitted().await
+        };
+        let charge = async |run: &Run, admission| {
+            // Like a quick query, a lookup costs less than its entry in etcd would.
+            if self.record.by_administrator || run.monitor().progress().class <= Some(Class::Lookup)
+            {
+                return Ok(None);
+            }
+            self.queries.take_place(&self.record.user, run.share(), admission).await.map(Some)
+        };
+        Ok(self.later_steps.start(submit, charge).await?)
+    }
+
+    async fn read_step(
+        &self,
+        mut run: Run,
+        take: &mut dyn FnMut(&Block) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        self.attempt.attach(run.monitor());
+        while let Some(block) = run.next().await? {
+            take(&block)?;
+        }
+        self.queries.link_after(&self.record, run);
+        Ok(())
     }
 }
 
@@ -180,13 +211,13 @@ impl Site for ClusterSite {
         take: &mut dyn FnMut(&Block) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
         self.block_on(async {
-            let mut run = self.start_step(recording, query).await?;
-            self.attempt.attach(run.monitor());
-            while let Some(block) = run.next().await? {
-                take(&block)?;
+            let admitted = self.first_step.lock().unwrap().take();
+            // The flow may go through a longer length of the run than the one that was asked about.
+            if let Some(run) = admitted.filter(|_| recording == self.record.recording()) {
+                return self.read_step(run, take).await;
             }
-            self.queries.link_after(&self.record, run);
-            Ok(())
+            let step = self.start_later_step(recording, query).await?;
+            self.read_step(step.run, take).await
         })
     }
 

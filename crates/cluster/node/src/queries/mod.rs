@@ -15,6 +15,7 @@ mod door;
 #[cfg(test)]
 mod door_tests;
 mod failures;
+mod flow_steps;
 mod key_checks;
 #[cfg(test)]
 pub(crate) mod late_link_tests;
@@ -83,6 +84,7 @@ use self::answer_room::AnswerSizes;
 use self::attempt::{Attempt, Feed};
 use self::broken_rows::BrokenRows;
 use self::door::Door;
+use self::flow_steps::OverflowingFlows;
 use self::key_checks::KeyChecks;
 use self::leases::Leases;
 use self::links::WaitingLinks;
@@ -120,6 +122,7 @@ pub(crate) struct Queries {
     query_store: QueryStore,
     leases: Leases,
     door: Door,
+    overflowing_flows: Arc<OverflowingFlows>,
     quick: QuickMemory,
     saves: Saves,
     key_checks: KeyChecks,
@@ -168,6 +171,7 @@ impl Queries {
                 .with_ledger(parts.ledger.clone()),
             leases: Leases::new(etcd.clone()),
             door: Door::default(),
+            overflowing_flows: Arc::default(),
             quick: QuickMemory::new(quick_bytes),
             saves: Saves::default(),
             key_checks: KeyChecks::start(etcd.clone()),

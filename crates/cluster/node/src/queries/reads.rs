@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use contrail_api::{ApiError, Big, ErrorCode, Token};
+use contrail_engine::Admission;
 use contrail_etcd::Lease;
 use contrail_query::sets::Cursor;
 
@@ -42,8 +43,11 @@ impl Queries {
             if !has_workers {
                 return Err(unavailable("too few nodes run this node's edition; ask another"));
             }
-            let outcome =
-                computation.run(|share| queries.take_place(&reader, Share::asked(share))).await;
+            let take_place = async |size| match reader.administrator {
+                true => Ok(None),
+                false => queries.take_place(&reader.user, size, Admission::Ask).await.map(Some),
+            };
+            let outcome = computation.run(take_place).await;
             // A recording that is deleted under the read is out of reach to the engine.
             if outcome.is_err() {
                 check_recording().await?;
@@ -52,28 +56,23 @@ impl Queries {
         })
     }
 
-    /// `None` for an administrator, who has no share.
+    /// For work that is not saved. An administrator has no share, and needs none.
     pub(super) async fn take_place(
         &self,
-        reader: &Token,
-        share: Share,
-    ) -> Result<Option<Place>, ApiError> {
-        if reader.administrator {
-            return Ok(None);
-        }
-        let (share, lease) = (
-            Share { size: share.size * self.parts.roster.coverage(), ..share },
-            self.leases.take().await?,
-        );
-        let (query_store, user) = (self.query_store.clone(), reader.user.clone());
-        let place = Place { query_store, user, lease };
+        user: &str,
+        size: f64,
+        admission: Admission,
+    ) -> Result<Place, ApiError> {
+        let share = Share::asked(size * self.parts.roster.coverage());
+        let lease = self.leases.take().await?;
+        let place = Place { query_store: self.query_store.clone(), user: user.into(), lease };
         for _ in 0..CONFLICTS_MAX {
             let (running, revision) = self.query_store.shares_of(&place.user).await?;
-            if !fits(&self.parts.limits, &running, share) {
+            if admission == Admission::Ask && !fits(&self.parts.limits, &running, share) {
                 return Err(share_is_full());
             }
             if self.query_store.begin_read(&place.user, &place.lease, share, revision).await? {
-                return Ok(Some(place));
+                return Ok(place);
             }
         }
         Err(contended())

@@ -178,6 +178,9 @@ impl Queries {
         if self.coordinated() >= REFUSES_FROM_COORDINATED || self.parts.leave.is_cancelled() {
             return Err(unavailable("this node cannot coordinate another query now").into());
         }
+        if record.across().is_some() && !self.overflowing_flows.leave_room_for(&record.user) {
+            return Err(busy("the cluster has no room for the steps of another flow").into());
+        }
         if !has_workers {
             return Err(unavailable("too few nodes run this node's edition; ask another").into());
         }
