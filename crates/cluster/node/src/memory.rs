@@ -3,6 +3,7 @@
 
 use contrail_catalog::{MANIFESTS_BYTES_MAX, Shelf};
 use contrail_settings::{Limits, NodeSettings};
+use contrail_store::ChunkCache;
 
 use crate::http::CONNECTIONS_BYTES_MAX;
 use crate::queries::COORDINATED_MAX;
@@ -54,8 +55,8 @@ impl MemoryPlan {
     pub(crate) fn of(memory: u64) -> MemoryPlan {
         let part = |divisor: u64, least_mib: u64| (memory / divisor).max(least_mib * MIB);
         MemoryPlan {
-            // It gives up to a quarter to the manifests that are being read.
-            chunks: part(64, 0) - part(256, 0).min(MANIFESTS_BYTES_MAX),
+            // It gives up to a quarter to the manifests that are being read, and a quarter of the rest to its list of files.
+            chunks: (part(64, 0) - part(256, 0).min(MANIFESTS_BYTES_MAX)) / 4 * 3,
             open_recordings: Shelf::memory_for(part(160, 128)),
             catalog: Limits::default().recordings_per_cluster * BYTES_PER_CLAIM,
             answer_writers: part(64, 120),
@@ -113,7 +114,7 @@ impl MemoryPlan {
         let server = requests + bodies + audit_entries + streams + read_parts + large_sets;
         let beginnings = (COORDINATED_MAX * contrail_answers::UNCHARGED_BYTES_MAX) as u64;
         let answers = beginnings + answer_writers + written_parts + lingering_answers;
-        chunks + open_recordings + catalog + answers + server + fixed
+        ChunkCache::memory_for(chunks) + open_recordings + catalog + answers + server + fixed
     }
 }
 
@@ -143,7 +144,7 @@ mod tests {
         const TRAIL_BYTES: u64 = 64 * MIB;
         let plan = MemoryPlan::of(4 << 30);
         let for_other_work = [
-            plan.chunks + plan.open_recordings + plan.catalog,
+            ChunkCache::memory_for(plan.chunks) + plan.open_recordings + plan.catalog,
             plan.answer_writers + plan.lingering_answers + plan.written_parts,
             plan.requests + plan.bodies + plan.audit_entries,
             plan.streams + plan.read_parts + plan.large_sets,

@@ -24,6 +24,11 @@ const DISK_WRITES_MAX: usize = 16;
 const DISK_BLOCK_BYTES: u64 = 4096;
 /// When the cache gives way it frees one part in this many more, so that it need not for every chunk.
 const SLACK_DIVISOR: u64 = 8;
+/// What the list of files takes of the memory for each, with its sorted copy while it is being shortened.
+const LISTED_FILE_BYTES: u64 = 512;
+/// The list may take one part in this many of what the chunks in memory may, or hold this many files.
+const LIST_MEMORY_DIVISOR: u64 = 3;
+const LISTED_FILES_MIN: u64 = 256;
 
 /// Chunks by hash: a few in memory, and more on the local disk. Clones share one cache.
 #[derive(Clone, Debug)]
@@ -66,6 +71,7 @@ struct Disk {
     folder: PathBuf,
     room: contrail_disk::Disk,
     budget_bytes: u64,
+    files_max: u64,
     /// Eviction from here removes the file.
     files: moka::sync::Cache<Hash, Arc<ChunkFile>>,
     writes: Arc<Semaphore>,
@@ -80,6 +86,11 @@ struct ChunkFile {
 }
 
 impl ChunkCache {
+    /// All the memory of a cache that is opened with `memory_bytes`.
+    pub fn memory_for(memory_bytes: u64) -> u64 {
+        memory_bytes + files_max(memory_bytes) * LISTED_FILE_BYTES
+    }
+
     /// Takes over `folder` and whatever an earlier start left in it. Blocks while it looks.
     pub fn open(folder: PathBuf, disk_bytes: u64, memory_bytes: u64) -> ChunkCache {
         let memory = moka::future::Cache::builder()
@@ -87,7 +98,8 @@ impl ChunkCache {
             .max_capacity(memory_bytes)
             .weigher(|_, chunk: &Bytes| weight(chunk.len() as u64))
             .build();
-        let disk = Arc::new(Disk::open(folder, disk_bytes, Reserve::USUAL));
+        let disk =
+            Arc::new(Disk::open(folder, disk_bytes, files_max(memory_bytes), Reserve::USUAL));
         ChunkCache { memory, disk, counters: Arc::default() }
     }
 
@@ -172,7 +184,7 @@ impl DiskCache for ChunkCache {
 }
 
 impl Disk {
-    fn open(folder: PathBuf, budget_bytes: u64, reserve: Reserve) -> Disk {
+    fn open(folder: PathBuf, budget_bytes: u64, files_max: u64, reserve: Reserve) -> Disk {
         let owned = folder.clone();
         let files = moka::sync::Cache::builder()
             .eviction_policy(EvictionPolicy::lru())
@@ -184,10 +196,13 @@ impl Disk {
                 }
             })
             .build();
-        for entry in std::fs::read_dir(&folder).into_iter().flatten().flatten() {
+        for (index, entry) in (0..).zip(std::fs::read_dir(&folder).into_iter().flatten().flatten())
+        {
             let hash = Hash::from_hex(entry.file_name().as_encoded_bytes());
             match (hash, entry.metadata()) {
-                (Ok(hash), Ok(metadata)) => files.insert(hash, ChunkFile::new(metadata.len(), 0)),
+                (Ok(hash), Ok(metadata)) if index < files_max => {
+                    files.insert(hash, ChunkFile::new(metadata.len(), 0))
+                }
                 _ => discard(&entry.path()),
             }
         }
@@ -197,6 +212,7 @@ impl Disk {
             folder,
             room,
             budget_bytes,
+            files_max,
             files,
             writes: Arc::new(Semaphore::new(DISK_WRITES_MAX)),
             clock: AtomicU64::new(1),
@@ -207,12 +223,14 @@ impl Disk {
         self.clock.fetch_add(1, Ordering::Relaxed)
     }
 
-    /// The chunks keep at most half of the room that other files leave.
+    /// The chunks keep at most half of the room that other files leave, and their list keeps a free place.
     fn give_way(&self) {
         let (held, spare) = (self.files.weighted_size(), self.room.spare_bytes());
         if held > spare {
             let half = if spare == 0 { 0 } else { held.midpoint(spare) };
             self.shrink_to(half - half / SLACK_DIVISOR);
+        } else if self.files.entry_count() >= self.files_max {
+            self.shrink_to(held);
         }
     }
 
@@ -220,10 +238,10 @@ impl Disk {
     fn shrink_to(&self, bytes_max: u64) {
         let mut files = Vec::from_iter(self.files.iter());
         files.sort_by_cached_key(|(_, file)| Reverse(file.used_at.load(Ordering::Relaxed)));
-        let mut bytes = 0;
-        for (hash, file) in files {
+        let (mut bytes, files_kept) = (0, self.files_max - self.files_max / SLACK_DIVISOR);
+        for (index, (hash, file)) in (0..).zip(files) {
             bytes += u64::from(weight(file.bytes));
-            if bytes > bytes_max {
+            if bytes > bytes_max || index >= files_kept {
                 self.files.invalidate(&*hash);
             }
         }
@@ -261,6 +279,10 @@ impl ChunkFile {
     fn new(bytes: u64, used_at: u64) -> Arc<ChunkFile> {
         Arc::new(ChunkFile { bytes, used_at: AtomicU64::new(used_at) })
     }
+}
+
+fn files_max(memory_bytes: u64) -> u64 {
+    (memory_bytes / LIST_MEMORY_DIVISOR / LISTED_FILE_BYTES).max(LISTED_FILES_MIN)
 }
 
 fn weight(size: u64) -> u32 {
@@ -338,6 +360,26 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn the_list_of_many_small_files_stays_within_the_memory_also_after_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let list_bytes = |cache: &ChunkCache| cache.disk.files.entry_count() * LISTED_FILE_BYTES;
+        let fill = |cache: &ChunkCache| {
+            for chunk in (0..2 * LISTED_FILES_MIN).map(u64::to_le_bytes) {
+                cache.disk.write(blake3::hash(&chunk), &chunk).unwrap();
+            }
+        };
+        let roomy = ChunkCache::open(folder.path().to_owned(), 1 << 30, 1 << 30);
+        fill(&roomy);
+        assert!(list_bytes(&roomy) > ChunkCache::memory_for(0));
+        let small = ChunkCache::open(folder.path().to_owned(), 1 << 30, 0);
+        assert!(list_bytes(&small) <= ChunkCache::memory_for(0));
+        fill(&small);
+        assert!(list_bytes(&small) <= ChunkCache::memory_for(0));
+        let files = std::fs::read_dir(folder.path()).unwrap().count();
+        assert_eq!(files as u64, small.disk.files.entry_count());
+    }
+
+    #[tokio::test]
     async fn a_damaged_emptied_or_unusable_disk_only_costs_fetches() {
         let parent = tempfile::tempdir().unwrap();
         let folder = parent.path().join("chunks");
@@ -355,7 +397,7 @@ mod tests {
     #[test]
     fn the_disks_reserve_comes_before_the_budget() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::open(folder.path().to_owned(), 1 << 20, Reserve::EVERYTHING);
+        let disk = Disk::open(folder.path().to_owned(), 1 << 20, 100, Reserve::EVERYTHING);
         disk.write(blake3::hash(&chunk(0)), &chunk(0)).unwrap_err();
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
     }
@@ -363,7 +405,7 @@ mod tests {
     #[test]
     fn nothing_is_begun_in_the_reserve() {
         let parent = tempfile::tempdir().unwrap();
-        let disk = Disk::open(parent.path().join("chunks"), 1 << 20, Reserve::EVERYTHING);
+        let disk = Disk::open(parent.path().join("chunks"), 1 << 20, 100, Reserve::EVERYTHING);
         disk.write(blake3::hash(&chunk(0)), &chunk(0)).unwrap_err();
         assert!(!disk.folder.exists(), "a folder was made for the draft");
     }
@@ -380,7 +422,7 @@ mod tests {
         cache.disk.shrink_to(2 * CHUNK_BYTES);
         assert_eq!(fetches(&cache, [0, 3]).await, 0);
 
-        let full = Disk::open(folder.path().to_owned(), 1 << 20, Reserve::EVERYTHING);
+        let full = Disk::open(folder.path().to_owned(), 1 << 20, 100, Reserve::EVERYTHING);
         full.write(blake3::hash(&chunk(9)), &chunk(9)).unwrap_err();
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
     }

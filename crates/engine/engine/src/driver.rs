@@ -135,7 +135,8 @@ impl Driver {
             .for_each(|(series, span, file)| peer.adopt(series, span, file));
 
         let graph_cache_bytes = if files.is_in_memory() { 0 } else { config.graph_cache_bytes };
-        let pages = PageCache::new(files.folder().to_owned(), graph_cache_bytes);
+        let pages = PageCache::new(files.folder().to_owned(), graph_cache_bytes)
+            .within_memory(front_bytes / 4);
         let (statistics, idle, running, wakers, chores) = Default::default();
         let (inbox, messages) = sync_channel(INBOX_MESSAGES_MAX);
         let (planners, news) = PlannerThread::new();

@@ -23,6 +23,8 @@ pub(crate) const PAGE_BYTES: u64 = 64 << 10;
 /// The cache grows only while more of the disk is free than it holds. It empties itself when others
 /// have left less than this part of what it holds.
 const LEAST_FREE_DIVISOR: u64 = 2;
+/// What a slot takes of the memory: its entries in tables that grow by doubling, and its part of its object's name.
+const SLOT_MEMORY_BYTES: u64 = 256;
 
 /// An object of a graph. No two graphs have an object of the same name.
 pub(crate) type ObjectId = Arc<(RecordingId, Path)>;
@@ -63,6 +65,12 @@ impl PageCache {
     pub(crate) fn new(folder: PathBuf, bytes_max: u64) -> PageCache {
         let (disk, slots_max) = (Disk::new(folder, Reserve::USUAL), bytes_max / PAGE_BYTES);
         PageCache { disk, slots_max: slots_max as usize, state: Mutex::default() }
+    }
+
+    /// The same cache, with no more pages than it can list in `memory_bytes`.
+    pub(crate) fn within_memory(self, memory_bytes: u64) -> PageCache {
+        let slots_max = self.slots_max.min((memory_bytes / SLOT_MEMORY_BYTES) as usize);
+        PageCache { slots_max, ..self }
     }
 
     pub(crate) fn is_enabled(&self) -> bool {
@@ -181,6 +189,20 @@ impl PageCache {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_list_of_pages_stays_within_its_memory_however_large_the_cache_may_be() {
+        const MEMORY_BYTES: usize = 8 << 10;
+        let object: ObjectId = Arc::new((RecordingId([1; 32]), "graph/0".into()));
+        let cache =
+            PageCache::new(std::env::temp_dir(), 1 << 40).within_memory(MEMORY_BYTES as u64);
+        (0..200).for_each(|index| cache.write(&(object.clone(), index), &[7]));
+        assert!(cache.has(&(object, 199)));
+        let State { pages, slots, .. } = &*lock(&cache.state);
+        let bytes =
+            pages.capacity() * size_of::<(PageId, Page)>() + slots.capacity() * size_of::<Slot>();
+        assert!(bytes <= MEMORY_BYTES, "{bytes}");
+    }
 
     #[test]
     fn on_a_full_disk_the_cache_stops_growing_and_then_gives_way() {
