@@ -19,3 +19,5 @@
 Tasks were also preempted for memory again and again, which may be K27. Neither has been attempted.
 
 **Tests.** `only_a_node_that_has_not_lately_been_slow_takes_a_late_call_for_a_cut`, written with the fix. `a_starved_cluster_whose_etcd_keeps_stalling_ends_all_that_it_accepts` is milder than this campaign, and passed before the fix too.
+
+**Later,** [the rest was traced](k24-a-starved-cluster-makes-its-own-load.md).

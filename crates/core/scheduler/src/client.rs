@@ -118,7 +118,7 @@ impl Client {
     pub(crate) fn tick(&mut self, context: &mut Context) {
         self.must_send = true;
         let planner = self.connection.planner;
-        let is_silent = context.now.since(self.connection.heard_at) >= SUSPECT_AFTER;
+        let is_silent = context.is_silent_since(self.connection.heard_at);
         if is_silent && planner != context.id && !self.has_ended() {
             context.suspect(planner);
             self.avoid(planner, context);

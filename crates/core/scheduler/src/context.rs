@@ -6,10 +6,12 @@ use std::{
 };
 
 use crate::{
-    Effect, Event, JobId, Limits, Member, Message, NodeId, NodeSize, TaskId,
+    Effect, Event, JobId, Limits, Member, Message, NodeId, NodeSize, StoreAccess, TaskId,
     message::Body,
     planner::ScoutingCosts,
-    tuning::{SUSPICION_LASTS, WORK_PER_MESSAGE},
+    tuning::{
+        STARVATION_LINGERS, STARVED_SUSPECT_AFTER, SUSPECT_AFTER, SUSPICION_LASTS, WORK_PER_MESSAGE,
+    },
     units::Tick,
 };
 
@@ -26,6 +28,7 @@ pub(crate) struct Context {
     pub(crate) absent: NodeSize,
     /// The peers that were found silent, and when.
     suspects: BTreeMap<NodeId, Tick>,
+    starved_until: Tick,
     pub(crate) scouting_costs: ScoutingCosts,
     pub(crate) effects: Vec<Effect>,
     /// See [`Step::work`](crate::Step::work).
@@ -54,6 +57,7 @@ impl Context {
             members: vec![Member { id, cores: limits.cores }],
             absent: NodeSize::default(),
             suspects: BTreeMap::new(),
+            starved_until: Tick::default(),
             scouting_costs: ScoutingCosts::default(),
             effects: Vec::new(),
             work: 0,
@@ -87,6 +91,24 @@ impl Context {
     /// Whether this node could still give out the ID, which only a faulty peer would then report.
     pub(crate) fn is_unissued(&self, task: TaskId) -> bool {
         task.planner == self.id && task.serial > self.serial
+    }
+
+    /// For what a worker says of itself.
+    pub(crate) fn note_access(&mut self, worker: NodeId, access: StoreAccess) {
+        if worker == self.id && access == StoreAccess::Slow {
+            self.starved_until = self.now.after(STARVATION_LINGERS);
+        }
+    }
+
+    /// Whether this node has lately been short of CPU.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.now < self.starved_until
+    }
+
+    /// Whether a peer that was last heard then should be given up.
+    pub(crate) fn is_silent_since(&self, heard_at: Tick) -> bool {
+        let patience = if self.is_starved() { STARVED_SUSPECT_AFTER } else { SUSPECT_AFTER };
+        self.now.since(heard_at) >= patience
     }
 
     pub(crate) fn suspect(&mut self, node: NodeId) {

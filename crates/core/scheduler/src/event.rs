@@ -78,7 +78,7 @@ pub enum Event {
     PassEnded {
         remaining: Span,
     },
-    /// The link has lost several workers, and keeps its results in the store from now on.
+    /// The link has lost several workers or planners, and keeps its results in the store from now on.
     LinkSaves,
     LinkGivenUp {
         reason: String,

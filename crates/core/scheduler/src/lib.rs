@@ -42,6 +42,7 @@ mod sweep;
 mod task;
 pub mod tuning;
 mod units;
+mod waypoint;
 mod worker;
 
 pub use choice::Choice;

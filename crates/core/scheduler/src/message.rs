@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Admission, Blob, BlobId, Choice, Class, Failure, Job, JobId, Member, NodeId, NodeSize, Output,
     Part, Position, QueryId, Series, Stored, Task, TaskError, TaskId, TraceEntry, planner::Subject,
-    scouting::Waypoint, sweep::Bookmark,
+    sweep::Bookmark, waypoint::Waypoint,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -194,7 +194,7 @@ pub(crate) struct Report {
     pub(crate) inventory: Option<(u64, Vec<(Span, Stored)>)>,
     /// For those of its jobs whose queries have left one.
     pub(crate) bookmarks: Vec<(JobId, Bookmark)>,
-    /// Likewise, but only while a job is new to this planner.
+    /// Likewise, but only until the planner has heard that the worker knows the job.
     pub(crate) waypoints: Vec<(JobId, Waypoint)>,
     pub(crate) capacity: Capacity,
     /// Those in other planners' orders for the same scope.
@@ -220,6 +220,8 @@ pub(crate) struct Capacity {
     pub(crate) room: Room,
     pub(crate) size: NodeSize,
     pub(crate) store: StoreAccess,
+    /// It has lately been [slow](StoreAccess::Slow), and is likely to be so again.
+    pub(crate) is_starved: bool,
     /// Its executors freeze or crash, even without a guest.
     pub(crate) is_sick: bool,
     /// The greatest ticket that it has seen. A new job takes one that is greater than all of these.

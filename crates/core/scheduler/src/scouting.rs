@@ -13,15 +13,6 @@ use crate::{
     Blob, Failure, Host, Job, Method, OutputKind, TaskError, Work, execute::open, parts::PartWriter,
 };
 
-/// How far a query's scouts have come, with all that they have found. A few workers keep it for the planner's successor.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Waypoint {
-    pub(crate) progress: contrail_scout::Progress,
-    /// This and the findings are inline.
-    pub(crate) position: Blob,
-    pub(crate) findings: Vec<Blob>,
-}
-
 /// Whether scouts can answer a job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Scouting {

@@ -8,6 +8,10 @@ use std::time::Duration;
 pub const TICK: Duration = Duration::from_millis(100);
 /// A peer that is silent for this long is suspected, and its work is given to others.
 pub(crate) const SUSPECT_AFTER: u64 = 10;
+/// The same for a node that is itself short of CPU, since its peers' messages may be waiting in its own queues.
+pub(crate) const STARVED_SUSPECT_AFTER: u64 = 35;
+/// A node counts as short of CPU for this long after it has last been slow.
+pub(crate) const STARVATION_LINGERS: u64 = 100;
 /// New work passes over a suspect for this long, unless the suspect is heard from.
 pub(crate) const SUSPICION_LASTS: u64 = 100;
 /// Work is kept for a silent owner for this long, so that the owner or a successor can claim it.
@@ -223,8 +227,8 @@ pub(crate) const BOOKMARK_BYTES_PER_TICK: u64 = 2 << 20;
 pub(crate) const BOOKMARK_HOLDERS: usize = 3;
 /// A worker keeps it for this long after the query last had a client, which is longer than a coordinator's lease.
 pub(crate) const BOOKMARK_LASTS: u64 = 130;
-/// Scouts leave their waypoints with as many workers. They travel in messages, so larger ones are not made.
-pub(crate) const WAYPOINT_BYTES_MAX: u64 = 128 << 10;
+/// Scouts and links leave their waypoints with as many workers. They travel in messages, so larger ones are not made.
+pub(crate) const WAYPOINT_BYTES_MAX: u64 = INLINE_INPUTS_BYTES_MAX;
 /// Going forward, a bookmark has the rows before it only while they take no more than this, as sets.
 pub(crate) const KEPT_ROWS_BYTES_MAX: u64 = 64 << 20;
 /// A job's status divides what is not being swept into no more pieces than this.
@@ -240,7 +244,7 @@ pub(crate) const SHARDS_MAX: u64 = 64;
 pub(crate) const BATCHES_PER_SCAN: u64 = 8;
 /// A batch ends sooner once each shard has this much to fetch, since a task holds its results until it ends.
 pub(crate) const BATCH_BYTES_MAX: u64 = 1 << 30;
-/// A link that has lost this many workers keeps its results in the store. One loss costs less than that does.
+/// A link that has lost this many workers or planners keeps its results in the store. One loss costs less than that does.
 pub(crate) const LOSSES_BEFORE_SAVING: u32 = 2;
 /// Once one part in this many of the run is pruned, the graph's size is extrapolated from it.
 pub(crate) const LINK_SAMPLE_DIVISOR: u64 = 8;
@@ -277,6 +281,9 @@ pub(crate) const QUESTION_INSTRUCTIONS_PER_BYTE: u64 = 4;
 
 const _: () = {
     assert!(SURVEY_LASTS < SUSPECT_AFTER, "a survey must not wait for a verdict on the silent");
-    assert!(2 * SUSPECT_AFTER + SURVEY_LASTS < ORPHAN_LASTS, "a successor must find the work");
+    assert!(
+        2 * STARVED_SUSPECT_AFTER + SURVEY_LASTS < ORPHAN_LASTS,
+        "a successor must find the work"
+    );
     assert!(CONFIRMATION_LASTS < SUSPECT_AFTER);
 };

@@ -9,7 +9,7 @@ use std::{
 
 use contrail_machine::InstructionCount;
 use contrail_query::Policy;
-use contrail_scheduler::{Event, Failure, Limits, LinkOutcome, NodeId, QueryId, TICK};
+use contrail_scheduler::{Admission, Event, Failure, Limits, LinkOutcome, NodeId, QueryId, TICK};
 use contrail_simulation::{
     Cluster, Cut, Ending, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm,
     run_seeds, storm,
@@ -559,7 +559,84 @@ fn a_link_that_loses_its_planner_goes_on_from_its_finished_stages() {
     };
     let usual = time_with(None);
     let time = time_with(Some(usual * 9 / 10));
-    open_bug("K26", "became", || assert!(time < usual * 3 / 2, "{usual:?} became {time:?}"));
+    assert!(time < usual * 3 / 2, "{usual:?} became {time:?}");
+}
+
+/// A link whose later stages take far longer than its replays.
+fn slow_link(seed: u64) -> (Cluster, NodeId, QueryId, Question) {
+    let mut cluster = Cluster::new(seed);
+    (cluster.pace.step, cluster.sizes) = (Duration::from_secs(1), SMALL_FILES);
+    let nodes = cluster.start([Limits::new(1, 800, u64::MAX); 5]);
+    (cluster.pace.downtime, cluster.seals_alike) = (Duration::ZERO, true);
+    let question = question(&Subject::with_checkpoints(&mut cluster.random, 2000, 40), 0);
+    let link = cluster.link(nodes[0], &question, u64::MAX);
+    (cluster, nodes[0], link, question)
+}
+
+fn time_of_slow_link(seed: u64) -> Duration {
+    let (mut cluster, .., question) = slow_link(seed);
+    assert_is_linked(&mut cluster, &question);
+    cluster.now()
+}
+
+/// Kills the link's planner and its coordinator. Returns the next coordinator.
+fn take_link_over(
+    cluster: &mut Cluster,
+    from: NodeId,
+    link: QueryId,
+    question: &Question,
+) -> NodeId {
+    for node in BTreeSet::from([from, cluster.planner(link).unwrap()]) {
+        cluster.strike(Fault::Crash(node));
+    }
+    cluster.run_for(cluster.pace.lease + TICK);
+    let successor = cluster.living()[0];
+    cluster.coordinate_link(successor, question, u64::MAX, Admission::Granted);
+    successor
+}
+
+#[test]
+fn a_link_ends_though_no_planner_lives_for_half_of_its_time() {
+    check(12, |seed| {
+        let usual = time_of_slow_link(seed);
+        let (mut cluster, mut coordinator, link, question) = slow_link(seed);
+        while !cluster.run_until(usual / 2, |cluster| !cluster.is_linking()) {
+            assert!(cluster.now() < 8 * usual, "the link has not ended");
+            coordinator = take_link_over(&mut cluster, coordinator, link, &question);
+        }
+        assert_is_linked(&mut cluster, &question);
+        let query = admit(&mut cluster, coordinator, &question);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_link_begins_again_if_the_segments_of_its_last_planner_have_been_evicted() {
+    check(6, |seed| {
+        let (mut cluster, coordinator, link, question) = slow_link(seed);
+        cluster.run_for(time_of_slow_link(seed) * 19 / 20);
+        let coordinator = take_link_over(&mut cluster, coordinator, link, &question);
+        cluster.evict_graph(question.job.series);
+        assert_is_linked(&mut cluster, &question);
+        let query = admit(&mut cluster, coordinator, &question);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_link_ends_though_its_executors_ignore_the_cuts_of_lost_epochs() {
+    let tally = check(24, |seed| {
+        let (mut cluster, coordinator, link, _) = slow_link(seed);
+        cluster.seals_alike = false;
+        cluster.run_for(Duration::from_secs(10));
+        cluster.ignores_cuts = true;
+        let spared = [coordinator, cluster.planner(link).unwrap()];
+        let victim = cluster.living().into_iter().find(|node| !spared.contains(node));
+        cluster.strike(Fault::Crash(victim.unwrap()));
+        cluster.seals_alike = true;
+        cluster.finish(DEADLINE)
+    });
+    assert!(tally.count("fault: a task fails") > 0, "no replay had a cut");
 }
 
 #[test]

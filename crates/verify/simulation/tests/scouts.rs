@@ -7,7 +7,6 @@ use contrail_scheduler::{Choice, Class, Limits, NodeId, Progress, QueryId};
 use contrail_simulation::{
     Cluster, Ending, Fault, Question, Sizes, Strategy, Subject, scouted_storm,
 };
-use contrail_testkit::open_bug;
 use rand::{SeedableRng, rngs::StdRng};
 
 const DEADLINE: Duration = Duration::from_secs(3600);
@@ -131,7 +130,7 @@ fn scouts_go_on_after_a_takeover_if_their_frontier_fits_in_a_message() {
 
 #[test]
 fn scouts_go_on_from_where_they_were_when_their_query_is_taken_over() {
-    open_bug("Q640", "became", || check_scouts_go_on(Sizes::default()));
+    check_scouts_go_on(Sizes::default());
 }
 
 fn check_scouts_go_on(sizes: Sizes) {

@@ -7,7 +7,6 @@ use crate::{
     Choice, Class, Event, JobId, Method, Scouting, Series,
     choice::{Density, Evidence, Scouts, choose},
     context::Context,
-    scouting::Waypoint,
     tuning::{LINK_COST_FACTOR, LINK_EARNED_AT, PLAIN_SPEEDUP, SCOUTED_SERIES_REMEMBERED},
 };
 
@@ -85,13 +84,6 @@ impl Planner {
             let spare_cores = self.spare_cores(id, context);
             let job = self.jobs.get_mut(&id).expect("it is listed");
             job.dataflow.plan_scouts(spare_cores, &mut self.workers, context);
-        }
-    }
-
-    pub(super) fn skip_scouts_to(&mut self, id: JobId, waypoint: Waypoint) {
-        if let Some(job) = self.jobs.get_mut(&id) {
-            job.dataflow.skip_to(waypoint, &mut self.workers);
-            job.must_plan = true;
         }
     }
 

@@ -21,6 +21,7 @@ mod status;
 mod tiling;
 mod transfers;
 mod verdicts;
+mod waypoints;
 mod workers;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -43,12 +44,12 @@ use crate::{
     Series, TaskError, TraceEntry,
     context::Context,
     message::{JobOrder, Request, Scope, Standing},
-    scouting::Waypoint,
     tuning::{
-        BOOKMARK_HOLDERS, BOOKMARK_PERIOD, MOVES_REMEMBERED, ORPHAN_LASTS, READER_AWAITED,
-        STANDBYS_CALLED_AFTER, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
+        BOOKMARK_HOLDERS, MOVES_REMEMBERED, ORPHAN_LASTS, READER_AWAITED, STANDBYS_CALLED_AFTER,
+        SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
     },
     units::Tick,
+    waypoint::Waypoint,
 };
 
 #[derive(Debug)]
@@ -330,7 +331,7 @@ impl Planner {
         let is_silent = |(id, view): &(&NodeId, &workers::View)| {
             **id != context.id
                 && view.state != State::Lost
-                && now.since(view.heard_at) >= SUSPECT_AFTER
+                && context.is_silent_since(view.heard_at)
         };
         let silent: Vec<NodeId> =
             self.workers.views.iter().filter(is_silent).map(|one| *one.0).collect();
@@ -346,7 +347,7 @@ impl Planner {
                 (job.must_plan, job.progress) = (true, None);
             }
             job.tick_hold(&self.workers);
-            job.tick_waypoint(now);
+            job.tick_waypoint(context);
             job.ticks_unread += u64::from(job.answer.0.is_some());
         }
         self.workers.notify_all();
@@ -412,7 +413,7 @@ impl Planner {
             };
             jobs.iter()
                 .filter(|(_, job)| is_told(job))
-                .map(|(&id, job)| job.order(id, holders.contains(&worker), now))
+                .map(|(&id, job)| job.order(id, worker, &holders, now))
                 .collect()
         };
         self.workers.send_orders(self.scope, jobs_for, context);
@@ -650,25 +651,18 @@ impl JobEntry {
         self.choice.is_some_and(|choice| choice.uses_scouts() && !choice.uses_summaries())
     }
 
-    /// A waypoint is repeated now and then, since a message or a worker may have been lost.
-    fn tick_waypoint(&mut self, now: Tick) {
-        let scouted = self.dataflow.instructions_scouted();
-        if std::mem::replace(&mut self.scouted, scouted) != scouted
-            || (now.0 + self.arrival).is_multiple_of(BOOKMARK_PERIOD)
-        {
-            self.waypoint = self.dataflow.waypoint();
-        }
-    }
-
     /// The least is served first.
     fn place(&self) -> (u32, u64) {
         (self.standing.level, self.standing.ticket)
     }
 
-    fn order(&self, id: JobId, is_for_holder: bool, now: Tick) -> JobOrder {
+    fn order(&self, id: JobId, worker: NodeId, holders: &[NodeId], now: Tick) -> JobOrder {
         let admission = if self.awaits_admission() { Admission::Ask } else { Admission::Granted };
         let has_client = self.clients.values().any(|it| now.since(it.heard_at) < SUSPECT_AFTER);
-        let waypoint = self.waypoint.as_ref().filter(|_| is_for_holder && has_client).cloned();
+        let is_kept_there = |waypoint: &Waypoint| {
+            holders.contains(&worker) || waypoint.files().any(|file| file.node == worker)
+        };
+        let waypoint = self.waypoint.as_ref().filter(|it| has_client && is_kept_there(it)).cloned();
         JobOrder {
             id,
             job: Some(self.job.clone()),

@@ -50,6 +50,7 @@ impl Planner {
             // It answers orders from before it was lost, and leaves out what was forgotten then.
             return;
         }
+        context.note_access(from, capacity.store);
         self.workers.is_alone &= capacity.is_sound();
         self.must_place |= view.set_capacity(capacity, context.now);
         view.jobs = jobs.into_iter().collect();
@@ -98,7 +99,7 @@ impl Planner {
         let foreign = tasks.into_iter().filter(is_foreign).collect();
         self.workers.view(from).foreign = foreign;
         self.adopt_replays(from, context);
-        waypoints.into_iter().for_each(|(id, waypoint)| self.skip_scouts_to(id, waypoint));
+        waypoints.into_iter().for_each(|(id, waypoint)| self.take_waypoint(id, waypoint, context));
         for id in superseded {
             if self.jobs.get(&id).is_some_and(|job| job.phase == JobPhase::Running) {
                 self.fail_job(id, Failure::Superseded);

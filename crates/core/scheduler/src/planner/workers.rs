@@ -211,14 +211,17 @@ impl Workers {
 
     /// Whether such work would get better access to the store if it were placed again. Only the workers
     /// that it would go to count, or it would come straight back, and be withdrawn again without end.
+    /// So it would among workers that are slow by turns.
     pub(super) fn offers_better_access(
         &self,
         own: StoreAccess,
         appetite: Appetite,
         now: Tick,
     ) -> bool {
+        let is_better =
+            |other: Capacity| other.store > own && (own == StoreAccess::Lost || !other.is_starved);
         own != StoreAccess::Prompt
-            && self.usable(appetite, now).iter().any(|id| self.views[id].capacity.store > own)
+            && self.usable(appetite, now).iter().any(|id| is_better(self.views[id].capacity))
     }
 
     /// Whether the task is on a sick worker, and a sound one has the memory to take it.

@@ -52,6 +52,10 @@ impl<T: Clone> Bookmarks<T> {
         is_same.then(|| bookmark.clone())
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = &T> {
+        self.0.values().map(|kept| &kept.bookmark)
+    }
+
     /// For a query that has a client.
     pub(super) fn note_wanted(&mut self, query: QueryId, now: Tick) {
         self.0.entry(query).and_modify(|kept| kept.kept_until = now.after(BOOKMARK_LASTS));

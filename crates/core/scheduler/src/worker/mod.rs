@@ -40,10 +40,10 @@ use crate::{
         Body, Capacity, Casualty, JobOrder, Orders, Report, Room, Scope, Standing, TaskOrder,
     },
     scouting::MessageBudget,
-    scouting::Waypoint,
     sweep::Bookmark,
-    tuning::{LOOKUPS_PER_CORE, ORPHAN_LASTS, SUSPECT_AFTER},
+    tuning::{LOOKUPS_PER_CORE, ORPHAN_LASTS},
     units::Tick,
+    waypoint::Waypoint,
 };
 
 #[derive(Debug)]
@@ -113,6 +113,8 @@ struct OrderedJob {
     /// By its first planner's ticket, so a query keeps its place when that or its coordinator is lost.
     arrival: Arrival,
     came_at: Tick,
+    /// Its planner has had no report that lists it.
+    is_new: bool,
     queue: QueueId,
     vote: Vote,
 }
@@ -142,6 +144,7 @@ impl Worker {
 
     pub(crate) fn tick(&mut self, context: &mut Context) {
         let now = context.now;
+        context.note_access(context.id, self.store);
         self.sessions.retain(|_, session| now.since(session.heard_at) < ORPHAN_LASTS);
         self.closed.retain(|_, (_, at)| now.since(*at) < ORPHAN_LASTS);
         for entry in self.tasks.values_mut().filter(|entry| entry.has_memory()) {
@@ -215,9 +218,11 @@ impl Worker {
         assert!(entry.has_memory(), "only a running task emits");
         let (owner, series) = ((id.planner, entry.job_id), entry.job.series);
         if let (Output::Summary(span, file), Some(meter)) = (&output, &mut entry.replay) {
-            meter.report.unsealed_from = span.end;
             meter.has_missed_cut |= matches!(&entry.task.work, Work::Replay { cuts, .. }
                 if cuts.iter().any(|&cut| span.start < cut && cut < span.end));
+            if !meter.has_missed_cut {
+                meter.report.unsealed_from = span.end;
+            }
             self.summaries.insert(series, *span, *file, context);
             if meter.report.position.at >= meter.report.position.end {
                 // The task is about to end. Summaries that are reported together can share tasks.
@@ -336,7 +341,7 @@ impl Worker {
         let due = self.sessions.iter().filter(|(_, session)| session.must_report);
         for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.session(id).must_report = false;
-            let report = self.report(id, context.now);
+            let report = self.report(id, context);
             context.send(id.0, Body::Report(report));
         }
     }
@@ -387,6 +392,7 @@ impl Worker {
         }
         if let Some(known) = self.session(session).jobs.get_mut(&id) {
             known.standing = Standing { cpu: standing.cpu.max(known.standing.cpu), ..standing };
+            known.is_new = job.is_some();
             if admission == Admission::Granted {
                 known.vote = Vote::Admitted;
             }
@@ -402,6 +408,7 @@ impl Worker {
             let new = OrderedJob {
                 arrival: (earlier.map_or(standing.ticket, |(_, known)| known.arrival.0), id),
                 came_at: context.now,
+                is_new: true,
                 queue: QueueId::of(&job, standing.class),
                 vote: if admission == Admission::Ask { Vote::Pending } else { Vote::Admitted },
                 job,
@@ -473,7 +480,7 @@ impl Worker {
         self.has_changed = true;
     }
 
-    fn report(&self, id: SessionId, now: Tick) -> Report {
+    fn report(&self, id: SessionId, context: &Context) -> Report {
         let (session, scope) = (&self.sessions[&id], id.1);
         let mut budget = MessageBudget::default();
         let tasks = self.tasks.iter().filter_map(|(&id, entry)| match session.tasks.get(&id) {
@@ -500,7 +507,7 @@ impl Worker {
                     .filter(|(_, file)| !session.evicted.contains(&file.id));
                 (
                     (version != session.inventory_seen).then(|| (version, kept.collect())),
-                    self.room_for(id, series, now),
+                    self.room_for(id, series, context.now),
                 )
             }
             Scope::Job(_) => (None, Room::default()),
@@ -514,6 +521,7 @@ impl Worker {
             room,
             size: self.limits.size(),
             store: self.store,
+            is_starved: context.is_starved(),
             is_sick: self.health.is_sick(),
             last_ticket: self.last_ticket,
         };
@@ -521,8 +529,7 @@ impl Worker {
             Some((id, self.bookmarks.of(id, &ordered.job)?))
         };
         let waypoint_of = |(&id, ordered): (&JobId, &OrderedJob)| {
-            let is_new = now.since(ordered.came_at) < SUSPECT_AFTER;
-            Some((id, is_new.then(|| self.waypoints.of(id, &ordered.job))??))
+            Some((id, ordered.is_new.then(|| self.waypoints.of(id, &ordered.job))??))
         };
         let waypoints = session.jobs.iter().filter_map(waypoint_of);
         let others = self.sessions.iter().filter(|(other, _)| other.1 == scope && **other != id);
@@ -551,12 +558,13 @@ impl Worker {
         session.jobs.iter().filter(is_superseded).map(|(id, _)| *id).collect()
     }
 
-    /// Deletes the files whose planner has dropped their job, or is silent while another has their query.
+    /// Deletes the files whose planner has dropped their job, or is silent while another has their query,
+    /// unless a waypoint names them.
     fn delete_orphans(&mut self, context: &mut Context) {
         if self.scratch.is_empty() {
             return;
         }
-        let is_heard = |session: &Session| context.now.since(session.heard_at) < SUSPECT_AFTER;
+        let is_heard = |session: &Session| !context.is_silent_since(session.heard_at);
         let heard = self.sessions.values().filter(|session| is_heard(session));
         let served = BTreeSet::from_iter(heard.flat_map(|one| one.jobs.keys().map(|id| id.query)));
         let mut owners = BTreeSet::new();
@@ -565,7 +573,12 @@ impl Worker {
                 session.jobs.keys().filter(|id| is_heard(session) || !served.contains(&id.query));
             owners.extend(jobs.map(|&id| (planner, id)));
         }
-        for (blob, _) in self.scratch.extract_if(.., |_, (owner, _)| !owners.contains(owner)) {
+        let named = self.waypoints.all().flat_map(Waypoint::files);
+        let named = BTreeSet::from_iter(named.filter(|it| it.node == context.id).map(|it| it.id));
+        let is_orphan = |blob: &BlobId, (owner, _): &mut (Owner, u64)| {
+            !owners.contains(owner) && !named.contains(blob)
+        };
+        for (blob, _) in self.scratch.extract_if(.., is_orphan) {
             context.effects.push(Effect::Delete(blob));
         }
     }

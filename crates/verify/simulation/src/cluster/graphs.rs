@@ -43,7 +43,7 @@ impl Cluster {
         Some(self.nodes.get(&node)?.peer.progress(job))
     }
 
-    pub(crate) fn coordinate_link(
+    pub fn coordinate_link(
         &mut self,
         node: NodeId,
         question: &Question,
@@ -149,6 +149,11 @@ impl Cluster {
 
     pub(super) fn discard_graph(&mut self, series: Series) {
         self.graphs.entry(series).or_default().state = None;
+    }
+
+    /// Deletes all that the store has of the series' graph, finished or not.
+    pub fn evict_graph(&mut self, series: Series) {
+        self.graphs.remove(&series);
     }
 
     /// Deletes or damages one object of some graph, finished or not.

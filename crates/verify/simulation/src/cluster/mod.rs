@@ -101,6 +101,8 @@ pub struct Cluster {
     pub tasks_grow: bool,
     /// Whether a replay seals only at its cuts, so that two attempts at one epoch give the same bytes.
     pub seals_alike: bool,
+    /// Whether replays seal across the cuts of their orders, as an executor could that its guest has taken over.
+    pub ignores_cuts: bool,
     /// Every executor of this node crashes.
     sick: Option<NodeId>,
     /// Every executor that this node starts stands still.
@@ -286,6 +288,7 @@ impl Cluster {
             poison: None,
             tasks_grow: false,
             seals_alike: false,
+            ignores_cuts: false,
             sick: None,
             frozen: None,
             unwritable: None,

@@ -211,6 +211,9 @@ impl Cluster {
         };
         let mut cuts: Vec<_> =
             cuts.iter().copied().filter(|cut| (span.start..span.end).contains(cut)).collect();
+        if self.ignores_cuts {
+            self.tally.add("fault: a task fails", cuts.drain(..).count());
+        }
         cuts.extend(
             (0..extra)
                 .map(|_| InstructionCount(self.random.random_range(span.start.0..=span.end.0))),

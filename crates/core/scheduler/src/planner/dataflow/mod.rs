@@ -10,6 +10,7 @@ mod finishing;
 mod outcomes;
 mod planning;
 mod ranges;
+mod resuming;
 mod saving;
 mod scouts;
 mod shards;
@@ -60,6 +61,7 @@ pub(super) struct Dataflow {
     pub(super) is_on_trial: bool,
     delivery: Delivery,
     saving: saving::Saving,
+    inheritance: resuming::Inheritance,
     /// `None` unless the query has scouts.
     expedition: Option<scouts::Expedition>,
     /// `None` unless the query streams blocks. It then has no stages and no final steps.
@@ -171,6 +173,7 @@ impl Dataflow {
             is_on_trial: false,
             delivery: Delivery::default(),
             saving: Default::default(),
+            inheritance: Default::default(),
             expedition: None,
             sweeps: None,
             hops: Hops::default(),
@@ -269,8 +272,22 @@ impl Dataflow {
     }
 
     fn slots(&self) -> impl Iterator<Item = &Slot> {
-        let shards = self.batches.iter().flatten().flat_map(|batch| &batch.shards);
-        self.cells.iter().flat_map(|cell| &cell.slots).chain(shards).chain(&self.finals)
+        self.slots_with_columns().map(|(_, slot)| slot)
+    }
+
+    /// See [`Dataflow::column`].
+    fn slots_with_columns(&self) -> impl Iterator<Item = (usize, &Slot)> {
+        let shards = self.batches.iter().enumerate().flat_map(|(stage, batches)| {
+            batches.iter().flat_map(|batch| &batch.shards).map(move |slot| (stage, slot))
+        });
+        let finals = self.finals.iter().map(|slot| (self.stages.len(), slot));
+        self.cells.iter().flat_map(|cell| cell.slots.iter().enumerate()).chain(shards).chain(finals)
+    }
+
+    /// In the order of [`Dataflow::slots`].
+    fn slots_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        let shards = self.batches.iter_mut().flatten().flat_map(|batch| &mut batch.shards);
+        self.cells.iter_mut().flat_map(|cell| &mut cell.slots).chain(shards).chain(&mut self.finals)
     }
 
     /// The indexes of the cells that overlap `span`.

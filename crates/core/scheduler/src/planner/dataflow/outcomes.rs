@@ -112,6 +112,9 @@ impl Dataflow {
                 let reason = format!("one of its tasks needs over {} MiB", memory.had_bytes >> 20);
                 return Err(Failure::OverBudget(reason));
             }
+            TaskError::Failed(Failure::Graph(_)) if self.renounce_inheritance(workers) => {
+                return Ok(());
+            }
             TaskError::Failed(
                 failure @ (Failure::Recording(_) | Failure::Graph(_) | Failure::StoreFull(_)),
             ) => {
@@ -279,7 +282,8 @@ impl Dataflow {
         let Method::Link { bytes_max, .. } = self.job.method else { return };
         let cell = &self.cells[self.cells_in(span).start];
         let bytes = self.output(cell, stage).map_or(0, |pruned| pruned.len());
-        self.pruned = [self.pruned[0] + bytes, self.pruned[1] + span.len()];
+        self.pruned =
+            [self.pruned[0].saturating_add(bytes), self.pruned[1].saturating_add(span.len())];
         let ([bytes, instructions], run) = (self.pruned, self.span.len());
         // An epoch that is made again is counted again, so only the ratio is true.
         let forecast = (bytes as f64 / instructions as f64 * run as f64) as u64;

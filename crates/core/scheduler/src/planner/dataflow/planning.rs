@@ -93,7 +93,7 @@ impl Dataflow {
     }
 
     /// Forgets the cuts on which nothing rests any more, so that later replays need not keep them.
-    fn join_blank_cells(&mut self) {
+    pub(super) fn join_blank_cells(&mut self) {
         let batches = &self.batches;
         let is_blank = |cell: &Cell| {
             cell.summary.is_none()

@@ -1,4 +1,4 @@
-//! Keeps what a link has finished in the store, once it keeps losing workers.
+//! Keeps what a link has finished in the store, once it keeps losing workers or planners.
 //!
 //! A link's last steps need a file from every epoch at once, so under steady losses it would never have all. From
 //! then on its tasks save their results, and the files that it has are copied. Only summaries stay on the
@@ -16,8 +16,8 @@ use crate::{
 
 #[derive(Debug, Default)]
 pub(super) struct Saving {
-    /// The workers that were lost with some of the link's work.
-    losses: u32,
+    /// The workers and planners that were lost with some of the link's work.
+    pub(super) losses: u32,
     /// Each file is copied once. If that fails, it is made again when it is lost.
     tried: BTreeSet<(NodeId, BlobId)>,
 }
@@ -29,10 +29,14 @@ impl Dataflow {
 
     /// For a worker that is lost with some of the job's work.
     pub(in crate::planner) fn count_loss(&mut self, workers: &mut Workers) {
+        self.raise_losses(self.saving.losses + 1, workers);
+    }
+
+    pub(super) fn raise_losses(&mut self, losses: u32, workers: &mut Workers) {
         if !self.job.is_link() || self.saves() {
             return;
         }
-        self.saving.losses += 1;
+        self.saving.losses = losses.clamp(self.saving.losses, LOSSES_BEFORE_SAVING);
         if self.saves() {
             workers.events.push((self.id, Event::LinkSaves));
         }
@@ -64,19 +68,13 @@ impl Dataflow {
     /// Puts the copies in their files' places. The files stay until the job ends: a task may be reading one.
     pub(super) fn take_copies(&mut self, task: TaskId, outputs: Vec<Output>) {
         let files: Vec<Stored> = self.copies.remove(&task).expect("it makes copies");
-        let shards = self.batches.iter_mut().flatten().flat_map(|batch| &mut batch.shards);
-        let slots = self
-            .cells
-            .iter_mut()
-            .flat_map(|cell| &mut cell.slots)
-            .chain(shards)
-            .chain(&mut self.finals);
-        let carried = self.carried.iter_mut().flat_map(BTreeMap::values_mut);
-        for blob in slots.flat_map(|slot| &mut slot.blobs).chain(carried) {
+        let replace = |blob: &mut Blob| {
             let index = blob.stored().and_then(|own| files.iter().position(|file| *file == own));
             if let Some(Output::Result(copy)) = index.and_then(|index| outputs.get(index)) {
                 *blob = copy.clone();
             }
-        }
+        };
+        self.slots_mut().flat_map(|slot| &mut slot.blobs).for_each(replace);
+        self.carried.iter_mut().flat_map(BTreeMap::values_mut).for_each(replace);
     }
 }

@@ -18,12 +18,13 @@ use crate::{
     choice::{Effort, Scouts},
     context::Context,
     planner::workers::Workers,
-    scouting::{Product, Waypoint},
+    scouting::Product,
     tuning::{
         EPOCHS_PER_TASK_MAX, INLINE_INPUTS_BYTES_MAX, SCOUT_CORES_DIVISOR, SCOUT_FAILURES_MAX,
         SCOUTS_AT_ONCE_MIN, WAYPOINT_BYTES_MAX,
     },
     units::Tick,
+    waypoint::ScoutsWaypoint,
 };
 
 #[derive(Debug)]
@@ -250,24 +251,26 @@ impl Dataflow {
     }
 
     /// `None` if the scouts have not moved, or have found more than a message should carry.
-    pub(in crate::planner) fn waypoint(&self) -> Option<Waypoint> {
+    pub(in crate::planner) fn scouts_waypoint(&self) -> Option<ScoutsWaypoint> {
         let Expedition { progress, position, findings, .. } = self.expedition.as_ref()?;
-        let blobs = || findings.iter().chain([position]);
-        let fits = blobs().all(|blob| blob.stored().is_none())
-            && blobs().map(Blob::len).sum::<u64>() <= WAYPOINT_BYTES_MAX;
-        (fits && !position.is_empty()).then(|| Waypoint {
+        let waypoint = ScoutsWaypoint {
             progress: progress.clone(),
             position: position.clone(),
             findings: findings.clone(),
-        })
+        };
+        let inline = waypoint.blobs().filter(|blob| blob.stored().is_none());
+        let fits = inline.map(Blob::len).sum::<u64>() <= WAYPOINT_BYTES_MAX;
+        (fits && !position.is_empty()).then_some(waypoint)
     }
 
     /// Goes on from where an earlier attempt's scouts had come, if that is further.
-    pub(in crate::planner) fn skip_to(&mut self, waypoint: Waypoint, workers: &mut Workers) {
-        let Some(own) = self.expedition.as_ref().filter(|own| own.end.is_none()) else { return };
-        let (Waypoint { progress, position, findings }, course) = (waypoint, &own.course);
+    pub(in crate::planner) fn skip_to(&mut self, waypoint: ScoutsWaypoint, workers: &mut Workers) {
+        let Some(own) = self.expedition.as_mut().filter(|own| own.end.is_none()) else { return };
+        let (ScoutsWaypoint { progress, position, findings }, course) = (waypoint, &own.course);
         if progress.follows(&own.progress, course) && progress.lead.cut != own.progress.lead.cut {
             let (failures, fresh) = (own.failures, Expedition::new(course.clone(), own.began_at));
+            // An earlier waypoint may have brought the same files, which must not be deleted.
+            own.findings.retain(|blob| !findings.contains(blob));
             self.recall_scouts(workers);
             self.expedition = Some(Expedition { progress, position, findings, failures, ..fresh });
         }
