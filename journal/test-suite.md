@@ -109,3 +109,18 @@ The page's tests passed 219 runs with the browser slowed up to twelve times and 
 
 **Seen only under far worse starvation, and not mended:** a fault campaign that stops serving, a link that begins its later stages again with each lost lease, and the incident benchmark losing six coordinators.
 **By reading, and not mended:** two tests that count on work reaching two workers, one that counts two lines of Ceph's log, and any that calls etcd directly while that is silent for 5 s.
+
+## The clusters run after the other tests
+
+Two more runs each failed one test of 1,846, at a load near 500. In one the store marked live daemons down. In the other a follower's successor took 21.9 s, against 20, while uploads stood still for up to 34 s with no fault on the store.
+Both began beside the tests of the engine and the simulation, of which each has a thread for every core.
+
+The earlier objection to a lighter load was that it hides such faults. They now have tests that starve one cluster on purpose: `cluster_queries/starvation.rs` for the nodes and etcd, and the launcher's `store/starved.rs` for Ceph.
+
+| option | |
+|---|---|
+| Fewer clusters at once | The clusters' tests take 13,000 s between them, so at twelve they already decide how long the suite takes. And the busy threads are not theirs. |
+| A lower priority for the other tests | The engine's tests watch their executors too, and would be the starved ones. |
+| The other tests first | Twelve clusters still share the machine with each other, the page's tests and Python's. |
+
+We chose the last. No test's limit, workload or seed has changed.
