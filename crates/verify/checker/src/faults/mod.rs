@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::{FutureExt, OptionFuture};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::signal::unix::{SignalKind, signal};
@@ -86,12 +86,16 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
     if strikes.is_empty() {
         strikes = plan::shuffled(&mut random, faults, shape);
     }
-    strikes.retain(|strike| !(shape.retention && matches!(strike, Strike::Claims(_))));
+    let endangers_claims = strikes.iter().any(|strike| matches!(strike, Strike::Claims(_)));
+    ensure!(
+        !(shape.retention && endangers_claims),
+        "the faults that endanger claims cannot be checked under --retention"
+    );
     let (mut interruption, mut termination) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let lab = Arc::new(Lab::start(&crowd.contrail, &trial.join(LAB_FOLDER), shape)?);
     let store = lab.store()?;
-    let keeper = match strikes.iter().any(|strike| matches!(strike, Strike::Claims(_))) {
+    let keeper = match endangers_claims {
         true => Some(Arc::new(Keeper::new(trial, &lab.client_file(), &crowd.contrail).await?)),
         false => None,
     };

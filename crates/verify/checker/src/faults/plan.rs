@@ -169,6 +169,7 @@ impl Strike {
         use Kind::*;
         match self {
             Strike::One(_, Target::Follower) if !retention => false,
+            Strike::Claims(_) => !retention,
             // etcd reads the clock without the C library, so libfaketime cannot fool it.
             Strike::One(ClockJump, Target::EtcdLeader) => false,
             Strike::One(PartitionStore | CutLink | SlowDisk, Target::Storage) => isolated,

@@ -1,6 +1,7 @@
 //! A user who runs continuous recorders, harms them, and asks about each length that they save.
 
 use std::collections::HashSet;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -96,6 +97,8 @@ impl Shell<'_> {
         let (was_killed, last_message) =
             tokio::try_join!(self.feed_and_harm(&mut recorder, &traffic, relay), listening)?;
         let output = recorder.wait_with_output().await?;
+        // It may have ended by itself before the signal came.
+        let was_killed = was_killed && output.status.signal() == Some(Signal::KILL.as_raw());
         if output.status.success() {
             acknowledge(String::from_utf8_lossy(&output.stdout).trim());
         }
