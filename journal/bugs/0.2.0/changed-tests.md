@@ -78,7 +78,7 @@ Another reader, who ran nothing. CQ is the tests of cluster queries, and LT thos
 
 ## From `494d7c42` to `d68e04c1`
 
-A third reader found most changes stricter or as strict. These are **looser, and not yet restored:**
+A third reader found most changes stricter or as strict. These were looser. The first has since got back its timing, by a second token that is not waited for, and the last its check.
 
 | test | what it now hides |
 |---|---|

@@ -13,7 +13,8 @@ use contrail_api::{ErrorCode, Note};
 use contrail_client::{Client, Node};
 use reqwest::{RequestBuilder, Response, StatusCode};
 
-use crate::harness::{Site, eventually, within_limit};
+use crate::harness::{Site, echo, ended, eventually, within_limit};
+use crate::strangers::trusting;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const TRIALS_MAX: u64 = 5;
@@ -166,4 +167,38 @@ impl Write for TasksLogWriter {
     fn flush(&mut self) -> std::io::Result<()> {
         Ok(())
     }
+}
+
+/// The other tests repeat a request after a 503, so only this one sees refusals that have no cause.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_with_no_outage_refuses_next_to_nothing() {
+    const ROUNDS: usize = 30;
+    /// An election in etcd can fail a request, and is too short to be logged.
+    const REFUSALS_MAX: usize = 3;
+    let site = Site::start(1).await;
+    let recording = site.record_echo(1).await;
+    let query = site.client.submit(&recording, &echo(1).0).await.unwrap().id;
+    ended(&site.client, &query).await;
+    let (settings, http) = (site.settings_for(0), trusting(&site).build().unwrap());
+    let paths = [
+        "recordings".into(),
+        format!("recordings/{recording}"),
+        "queries".into(),
+        format!("queries/{query}"),
+        format!("queries/{query}/results"),
+    ];
+    site.holds_but_for_an_outage("next to nothing is refused", async || {
+        let mut refusals = 0;
+        for path in paths.iter().cycle().take(ROUNDS * paths.len()) {
+            let request = http.get(format!("{}/v1/{path}", settings.nodes[0]));
+            let reply = request.bearer_auth(settings.token.reveal()).send().await;
+            if let Err(refusal) = async { reply?.error_for_status()?.bytes().await }.await {
+                eprintln!("{refusal}");
+                refusals += 1;
+                tokio::time::sleep(Duration::from_secs(2)).await;
+            }
+        }
+        (refusals <= REFUSALS_MAX, "node-0".into())
+    })
+    .await;
 }

@@ -267,6 +267,7 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
     ] {
         let later = site.token_for("since-the-backup").await.token;
         await_ledger(&etcd, &later.id).await;
+        let unstored = site.token_for("at-the-last-moment").await.token;
         Snapshot::default().restore(&etcd).await;
         let mut sessions = vec![session.clone()];
         for step in steps.split(' ') {
@@ -293,6 +294,8 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
             assert!(heir.is_err(), "another account has her name after {step} of: {steps}");
         }
         assert!(site.client.tokens().await.unwrap().contains(&later), "{steps}");
+        let is_back = async || site.client.tokens().await.unwrap().contains(&unstored);
+        eventually("the token that only the node's disk had is back", is_back).await;
         for client in sessions.iter().chain([&owner]) {
             client.recording(run).await.unwrap();
         }
