@@ -163,6 +163,22 @@ test("a link opens after signing on, and only for the recording's readers", asyn
   expect(log).toMatch(/bob@example.com {2}403/);
 });
 
+test("a sign-on whose reply is lost is repeated", async ({ browser, company }) => {
+  const page = await newUser(browser);
+  await page.goto(company.url);
+  await button(page, "Sign in with your company account").click();
+  await page.locator("[name=login]").waitFor();
+  let posts = 0;
+  await page.route("**/v1/sign-on", async (route) => {
+    if (route.request().method() !== "POST" || posts++ > 0) return route.continue();
+    await route.fetch({ timeout: 0 });
+    await route.abort();
+  });
+  await logInAtProvider(page, "bob");
+  await expect(button(page, "Sign out")).toBeVisible();
+  expect(posts).toBeGreaterThan(1);
+});
+
 test("a session is renewed until the provider disables its user", async ({ browser, company }) => {
   const page = await newUser(browser);
   await page.goto(company.url);

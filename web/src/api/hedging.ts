@@ -21,7 +21,7 @@ const otherThan = (lane: Lane): Lane => (lane === "omit" ? "same-origin" : "omit
 const sleep = (milliseconds: number) => new Promise((wake) => setTimeout(wake, milliseconds));
 
 export async function hedgedFetch(request: Request): Promise<Response> {
-  // A provider's code works only once. Every other request is safe to repeat.
+  // A provider that gets one code from two nodes at once may take it for stolen.
   if (new URL(request.url).pathname === "/v1/sign-on") return fetch(request);
   for (let moves = 0; ; moves++) {
     const [lane, leave, answered] = [current, new AbortController(), new AbortController()];

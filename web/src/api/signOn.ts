@@ -1,7 +1,8 @@
 // Signing on with the company's provider: OpenID Connect's authorization code flow, with PKCE.
 // The browser only carries the code. A node redeems it, so the page itself calls no other origin.
 
-import { api, body, type Failure, type Schemas } from "./client";
+import { QueryClient } from "@tanstack/react-query";
+import { api, body, type Failure, retryPolicy, type Schemas } from "./client";
 import { setToken } from "./token";
 
 const KEY = "contrail-sign-on";
@@ -51,13 +52,18 @@ async function finishSignOn(): Promise<null> {
   const code = reply.get("code");
   if (!code) throw refusal(`the provider says: ${reply.get("error_description") ?? "no"}`);
   const grant = { code, code_verifier: attempt.verifier, redirect_uri: redirectUri() };
-  const outcome = await body(api.POST("/v1/sign-on", { body: { authorization_code: grant } }));
+  const params = { header: { "Idempotency-Key": randomText() } };
+  const outcome = await new QueryClient().fetchQuery({
+    queryKey: [KEY],
+    queryFn: () => body(api.POST("/v1/sign-on", { params, body: { authorization_code: grant } })),
+    ...retryPolicy,
+  });
   window.dispatchEvent(new Event("hashchange"));
   if ("issued" in outcome) setToken(outcome.issued.secret);
   return null;
 }
 
-/** Settles at once unless the provider has just sent the browser here. A code works only once. */
+/** Settles at once unless the provider has just sent the browser here. */
 export const returnFromProvider = finishSignOn();
 // A user who has a token already is never shown the form that would report a failure.
 returnFromProvider.catch(() => {});

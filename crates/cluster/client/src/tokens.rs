@@ -13,7 +13,11 @@ impl Client {
     }
 
     pub async fn sign_on(&self, grant: &SignOnGrant) -> Result<SignOnOutcome, Error> {
-        self.json(|node| node.request(Method::POST, "/v1/sign-on").json(grant)).await
+        let key = crate::queries::fresh_key();
+        self.json(|node| {
+            node.request(Method::POST, "/v1/sign-on").header(IDEMPOTENCY_KEY, &key).json(grant)
+        })
+        .await
     }
 
     /// This client's own token.

@@ -164,6 +164,7 @@ impl Tokens {
     pub(crate) async fn begin_session(
         &self,
         identity: Identity,
+        secret: Secret,
         session_seconds: u64,
     ) -> Result<IssuedToken, ApiError> {
         let Identity { user, account, membership: Membership { groups, administrator } } = identity;
@@ -190,7 +191,7 @@ impl Tokens {
         };
         let ends = surplus(signed_out).into_iter().chain(surplus(others)).collect();
         let token = Token { user, administrator, groups, signed_on: true, ..Token::default() };
-        self.create(token, Secret::generate(), session_seconds, &copy, ends).await
+        self.create(token, secret, session_seconds, &copy, ends).await
     }
 
     /// An entry that has changed since `copy` is not forgotten, since it may have been revoked.

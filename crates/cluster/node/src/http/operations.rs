@@ -41,7 +41,8 @@ async fn health(State(node): State<Arc<Node>>) -> Result<&'static str, ApiError>
 /// Whether this node is a member of the cluster, and has heard from etcd lately. A node that is
 /// slow or cut off from something takes half a second to answer, so that others are chosen first.
 #[utoipa::path(get, path = "/readyz", tag = "operations", security(()),
-    responses((status = OK), (status = SERVICE_UNAVAILABLE, body = ApiError)))]
+    responses((status = OK), (status = SERVICE_UNAVAILABLE, body = ApiError),
+        (status = INSUFFICIENT_STORAGE, description = "etcd is full.", body = ApiError)))]
 async fn readiness(State(node): State<Arc<Node>>) -> Result<&'static str, ApiError> {
     node.health.give_way().await;
     node.watchdog.check()?;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use contrail_api::{
     ApiError, AuditedAction, DeviceAuthorization, ErrorCode, SignOnGrant, SignOnOutcome,
@@ -42,18 +43,22 @@ async fn authorize_device(
     Ok(Json(sessions(&node)?.authorize_device(connection.source).await?))
 }
 
-/// Exchanges the provider's code for a token. A code works only once.
+/// Exchanges the provider's code for a token.
 #[utoipa::path(post, path = "/v1/sign-on", tag = "sign-on", security(()), request_body = SignOnGrant,
+    params(("Idempotency-Key" = Option<String>, Header,
+        description = "At least 16 random bytes, as secret as the token. A repeat with the same key gets the same token. Without one, a code works only once.")),
     responses((status = OK, body = SignOnOutcome), (status = "default", body = ApiError)))]
 async fn sign_on(
     State(node): State<Arc<Node>>,
     Extension(connection): Extension<Arc<Connection>>,
+    headers: HeaderMap,
     JsonBody(grant): JsonBody<SignOnGrant>,
 ) -> Result<Json<SignOnOutcome>, ApiError> {
     let sessions = sessions(&node)?;
     // Before the code is used up.
     node.check_etcd(EtcdCheck::Recent).await?;
-    let issued = match sessions.sign_on(grant, connection.source).await? {
+    let secret = super::tokens::repeatable_secret(&headers, &grant)?;
+    let issued = match sessions.sign_on(grant, secret, connection.source).await? {
         SignOnOutcome::Issued(issued) => issued,
         pending => return Ok(Json(pending)),
     };
@@ -74,7 +79,7 @@ async fn sign_on(
     Ok(Json(SignOnOutcome::Issued(issued)))
 }
 
-fn sessions(node: &Node) -> Result<&Sessions, ApiError> {
+fn sessions(node: &Node) -> Result<&Arc<Sessions>, ApiError> {
     let reason = "this cluster has no sign-on; ask an administrator for a token";
-    node.sessions.as_deref().ok_or_else(|| ApiError::new(ErrorCode::UnknownRoute, reason))
+    node.sessions.as_ref().ok_or_else(|| ApiError::new(ErrorCode::UnknownRoute, reason))
 }

@@ -11,6 +11,7 @@ use contrail_api::{
     TokenList,
 };
 use contrail_settings::Secret;
+use serde::Serialize;
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -43,7 +44,7 @@ async fn issue_token(
     headers: HeaderMap,
     JsonBody(request): JsonBody<NewToken>,
 ) -> Result<Json<IssuedToken>, ApiError> {
-    let issued = match repeatable_secret(&headers, &request)? {
+    let issued = match repeatable_secret(&headers, &(bearer(&headers)?.reveal(), &request))? {
         Some(secret) => node.tokens.issue_once(request, &caller.user, secret).await?,
         None => node.tokens.issue(request, &caller.user).await?,
     };
@@ -52,14 +53,17 @@ async fn issue_token(
 }
 
 /// No node keeps a secret, so a repeat can get the same one only if its request decides it.
-fn repeatable_secret(headers: &HeaderMap, request: &NewToken) -> Result<Option<Secret>, ApiError> {
+pub(super) fn repeatable_secret(
+    headers: &HeaderMap,
+    request: &impl Serialize,
+) -> Result<Option<Secret>, ApiError> {
     let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
     if key.len() < IDEMPOTENCY_KEY_BYTES_MIN {
         return Err(malformed(format!(
             "a token's idempotency key has at least {IDEMPOTENCY_KEY_BYTES_MIN} random bytes"
         )));
     }
-    let material = encode(&(bearer(headers)?.reveal(), key.as_bytes(), request));
+    let material = encode(&(key.as_bytes(), request));
     let secret = blake3::derive_key("contrail issued token, version 1", &material);
     Ok(Some(Secret::new(hex::encode(secret))))
 }

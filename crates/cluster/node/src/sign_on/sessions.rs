@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use contrail_api::{
-    ApiError, DeviceAuthorization, ErrorCode, SignOnGrant, SignOnOutcome, SignOnProvider, Token,
+    ApiError, DeviceAuthorization, ErrorCode, IssuedToken, SignOnGrant, SignOnOutcome,
+    SignOnProvider, Token,
 };
 use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
 use contrail_settings::{Secret, SignOnSettings};
@@ -40,6 +41,8 @@ const RECHECK_TIMEOUT: Duration = Duration::from_secs(20);
 const TURN: Duration = Duration::from_secs(40);
 /// Half of a node's calls to the provider, so that a flood waits behind itself, and not before others.
 const SIGN_ONS_PER_SOURCE: usize = 4;
+/// How long a repeat whose code is refused waits for the request that may just have spent it.
+const OVERTAKEN_SIGN_ON_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Sessions {
     provider: Provider,
@@ -95,20 +98,64 @@ impl Sessions {
         Ok(self.provider.authorize_device().await?)
     }
 
+    /// The session gets `repeatable_secret`, by which a repeat finds it once the code is spent.
     pub(crate) async fn sign_on(
-        &self,
+        self: &Arc<Self>,
         grant: SignOnGrant,
+        repeatable_secret: Option<Secret>,
         source: IpAddr,
     ) -> Result<SignOnOutcome, ApiError> {
-        let _turn = self.turn_for(source).await;
-        let confirmation = match self.provider.redeem(grant).await? {
-            Redemption::Confirmed(confirmation) => *confirmation,
-            Redemption::Pending { slow_down } => return Ok(SignOnOutcome::Pending { slow_down }),
-        };
+        if let Some(earlier) = self.find(repeatable_secret.as_ref(), Duration::ZERO).await? {
+            return Ok(earlier);
+        }
+        let (turn, sessions) = (self.turn_for(source).await, self.clone());
+        // A task of its own, since a request that is dropped must not spend the code for nothing.
+        let redeem = tokio::spawn(async move {
+            match sessions.provider.redeem(grant).await {
+                Ok(Redemption::Pending { slow_down }) => Ok(SignOnOutcome::Pending { slow_down }),
+                Ok(Redemption::Confirmed(confirmation)) => {
+                    let secret = repeatable_secret.unwrap_or_else(Secret::generate);
+                    sessions.begin(*confirmation, secret).await
+                }
+                Err(problem) => {
+                    drop(turn);
+                    let earlier = sessions.find(repeatable_secret.as_ref(), OVERTAKEN_SIGN_ON_WAIT);
+                    earlier.await?.ok_or_else(|| problem.into())
+                }
+            }
+        });
+        redeem.await.map_err(unavailable)?
+    }
+
+    /// The valid session with this secret, if there is one within `patience`.
+    async fn find(
+        &self,
+        secret: Option<&Secret>,
+        patience: Duration,
+    ) -> Result<Option<SignOnOutcome>, ApiError> {
+        let (Some(secret), began) = (secret, Instant::now()) else { return Ok(None) };
+        loop {
+            match self.tokens.check(secret).await {
+                Ok(token) => {
+                    let issued = IssuedToken { token, secret: secret.reveal().into() };
+                    return Ok(Some(SignOnOutcome::Issued(issued)));
+                }
+                Err(error) if error.code != ErrorCode::Unauthenticated => return Err(error),
+                Err(_) if began.elapsed() >= patience => return Ok(None),
+                Err(_) => tokio::time::sleep(READ_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn begin(
+        &self,
+        confirmation: Confirmation,
+        secret: Secret,
+    ) -> Result<SignOnOutcome, ApiError> {
         let Confirmation { identity, grant, session_seconds } = confirmation;
-        let issued = self.tokens.begin_session(identity, session_seconds).await?;
-        if let Some(grant) = grant {
-            let sealed_grant = seal(&grant, &Secret::new(&issued.secret));
+        let sealed_grant = grant.map(|grant| seal(&grant, &secret));
+        let issued = self.tokens.begin_session(identity, secret, session_seconds).await?;
+        if let Some(sealed_grant) = sealed_grant {
             let record = self.confirmed_record(sealed_grant, unix_milliseconds());
             let put = TxnOp::put(session_key(&issued.token.id), encode(&record), None);
             self.etcd.txn(Txn::new().and_then([put])).await.map_err(unavailable)?;

@@ -42,15 +42,15 @@ impl Company {
         Sessions::new(settings, Arc::new(self.tokens()), self.etcd.clone()).unwrap()
     }
 
-    async fn sign_on(&self, node: &Sessions, claims: Value) -> Result<IssuedToken, ApiError> {
+    async fn sign_on(&self, node: &Arc<Sessions>, claims: Value) -> Result<IssuedToken, ApiError> {
         self.provider.state().claims = claims;
-        match node.sign_on(device_code(), OFFICE).await? {
+        match node.sign_on(device_code(), None, OFFICE).await? {
             SignOnOutcome::Issued(issued) => Ok(issued),
             pending => panic!("{pending:?}"),
         }
     }
 
-    async fn session(&self, node: &Sessions, claims: Value) -> Secret {
+    async fn session(&self, node: &Arc<Sessions>, claims: Value) -> Secret {
         Secret::new(self.sign_on(node, claims).await.unwrap().secret)
     }
 }
@@ -237,7 +237,7 @@ async fn a_fault_of_the_provider_is_no_refusal_and_a_brief_one_wastes_no_code() 
         ("/user", 503, "temporarily_unavailable", "Issued"),
     ] {
         company.provider.state().fault = Some(Fault { path, status, error });
-        let outcome = format!("{:?}", node.sign_on(device_code(), OFFICE).await);
+        let outcome = format!("{:?}", node.sign_on(device_code(), None, OFFICE).await);
         assert!(outcome.contains(expected), "{path} {error}: {outcome}");
         assert!(company.provider.state().fault.is_none());
     }
@@ -318,9 +318,13 @@ async fn browsers_and_devices_can_have_a_client_each() {
     let of_device = company.session(&node, json!({})).await;
 
     let [code, code_verifier, redirect_uri] = ["code", "verifier", "page"].map(String::from);
-    node.sign_on(SignOnGrant::AuthorizationCode { code, code_verifier, redirect_uri }, OFFICE)
-        .await
-        .unwrap();
+    node.sign_on(
+        SignOnGrant::AuthorizationCode { code, code_verifier, redirect_uri },
+        None,
+        OFFICE,
+    )
+    .await
+    .unwrap();
     assert_eq!(last_client(), "contrail, web secret");
     until_a_recheck_is_due().await;
     node.check(&of_device).await.unwrap();
@@ -392,7 +396,7 @@ async fn a_sign_on_does_not_wait_behind_a_flood_from_another_address() {
     let node = company.node(json!({}));
     company.provider.state().token_delay = Duration::from_secs(1);
     for node in std::iter::repeat_n(node.clone(), FLOOD) {
-        tokio::spawn(async move { node.sign_on(device_code(), [127, 0, 0, 2].into()).await });
+        tokio::spawn(async move { node.sign_on(device_code(), None, [127, 0, 0, 2].into()).await });
     }
     let calls = || company.provider.state().forms.len();
     crate::tokens::tests::eventually(async || calls() > 8).await;
@@ -403,12 +407,29 @@ async fn a_sign_on_does_not_wait_behind_a_flood_from_another_address() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sign_on_whose_reply_is_lost_can_be_repeated() {
     let company = Company::start().await;
-    let node = company.node(json!({}));
-    company.session(&node, json!({})).await;
-    company.provider.state().fault =
-        Some(Fault { path: "/token", status: 400, error: "invalid_grant" });
-    let repeat = node.sign_on(device_code(), OFFICE).await;
-    contrail_testkit::open_bug("K54", "the code is spent", || {
-        drop(repeat.expect("the code is spent"))
-    });
+    let [first, second] = [(); 2].map(|()| company.node(json!({})));
+    let secret = Secret::generate();
+    company.provider.state().token_delay = Duration::from_secs(1);
+    // The client hangs up as soon as the provider has the code.
+    tokio::select! {
+        _ = first.sign_on(device_code(), Some(secret.clone()), OFFICE) => {}
+        () = crate::tokens::tests::eventually(async || !company.provider.state().forms.is_empty()) => {}
+    }
+    let has_record =
+        async || company.etcd.list("/contrail/sessions/").await.is_ok_and(|it| !it.is_empty());
+    crate::tokens::tests::eventually(has_record).await;
+    let repeat = async |secret: &Secret| {
+        company.provider.state().fault =
+            Some(Fault { path: "/token", status: 400, error: "invalid_grant" });
+        second.sign_on(device_code(), Some(secret.clone()), OFFICE).await
+    };
+    let SignOnOutcome::Issued(issued) = repeat(&secret).await.unwrap() else { panic!("pending") };
+    assert_eq!((&*issued.secret, &*issued.token.user), (secret.reveal(), "ann@example.com"));
+    assert_eq!(company.provider.state().forms.len(), 1, "the code was shown twice");
+
+    assert_eq!(repeat(&Secret::generate()).await.unwrap_err().code, ErrorCode::Unauthenticated);
+    company.tokens().sign_out(&issued.token.id).await.unwrap();
+    let is_refused =
+        async || repeat(&secret).await.is_err_and(|it| it.code == ErrorCode::Unauthenticated);
+    crate::tokens::tests::eventually(is_refused).await;
 }
