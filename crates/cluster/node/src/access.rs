@@ -217,7 +217,8 @@ impl Node {
         let id = origin.recording;
         let current_folders = || self.storage.catalog.folders_holding(id).map_err(refusal);
         let deleted = || {
-            let reason = "the query's recording has been deleted, so only its user may read it";
+            let reason = "the query's recording has been deleted, so only its user may read it; an upload that \
+                          came after the query does not count";
             ApiError::new(ErrorCode::Forbidden, reason)
         };
         // A length can expire while its run stays, and that lets no removed reader back in.

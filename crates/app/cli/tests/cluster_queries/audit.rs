@@ -97,6 +97,35 @@ async fn uploads_refusals_and_counts_stay_in_the_log_when_their_machine_is_destr
     });
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_that_find_no_room_or_show_no_recording_are_logged() {
+    let site = Site::with_settings(1, |it| it.limits.client_timeout_seconds = 3600).await;
+    let secret = site.token_for("ann").await.secret;
+    site.through_as(0, &secret).cluster().await.unwrap();
+    let node = site.settings_for(0).nodes.remove(0);
+    let (probe, rounds) = (trusting(&site).build().unwrap(), Cell::new(0));
+    eventually("she has no room left", async || {
+        let http = trusting(&site).build().unwrap();
+        for _ in 0..50 {
+            let endless = reqwest::Body::wrap_stream(stream::pending::<std::io::Result<Vec<u8>>>());
+            let request = http.post(format!("{node}/v1/uploads")).json(&()).body(endless);
+            tokio::spawn(request.bearer_auth(&secret).send());
+        }
+        rounds.set(rounds.get() + 1);
+        let request = probe.get(format!("{node}/v1/session?{}", rounds.get())).bearer_auth(&secret);
+        let reply = async { request.send().await?.text().await };
+        reply.await.is_ok_and(|text| text.contains("no room for more requests of"))
+    })
+    .await;
+    let is_logged = async |request: &str| {
+        entries(&site, "--user ann").await.iter().any(|entry| entry.action.request == request)
+    };
+    let refused = format!("GET /v1/session?{}", rounds.get());
+    eventually("the refusal is logged", async || is_logged(&refused).await).await;
+    let has_list_of_nodes = is_logged("GET /v1/cluster").await;
+    contrail_testkit::open_bug("C5", "unlogged", || assert!(has_list_of_nodes, "it is unlogged"));
+}
+
 /// Kills a node and deletes its disk.
 pub(crate) fn destroy_machine(site: &Site, index: u8) {
     site.on(&[&format!("node-{index}")], TestCluster::kill);

@@ -121,8 +121,10 @@ async fn a_querys_readers_follow_its_claims_and_a_node_without_etcd_sends_them_n
     share(&recording, &later, &["user:bob".into()]).await;
     let first = ClaimChoice { claim: Some(first), ..ClaimChoice::default() };
     site.client.delete_claim(recording.parse().unwrap(), &first).await.unwrap();
-    let status = bob().await.status(&query).await;
-    contrail_testkit::open_bug("AC5", "has been deleted", || drop(status.unwrap()));
+    // Or else anybody with a copy could keep a deleted recording's queries open.
+    let refusal = bob().await.status(&query).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(ErrorCode::Forbidden));
+    assert!(refusal.to_string().contains("came after the query"), "{refusal}");
 
     a_stream_stands_still_without_etcd(&site).await;
 }
@@ -142,7 +144,9 @@ async fn a_stream_stands_still_without_etcd(site: &Site) {
     let mut reading = std::pin::pin!(unread.text());
     if let Ok(rest) = timeout(Duration::from_secs(10), &mut reading).await {
         // A stall of the store has ended it before etcd went.
-        assert!(sends_reader_away(&rest.unwrap()), "it went on to its last row");
+        let rest = rest.unwrap();
+        assert!(!rest.contains("2099999"), "it went on to its last row");
+        assert!(sends_reader_away(&rest));
         return;
     }
     site.on(&["etcd-0", "etcd-1", "etcd-2"], TestCluster::resume);

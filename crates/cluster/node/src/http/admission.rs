@@ -143,6 +143,27 @@ pub(super) async fn admit_stranger(
     next.run(request).await
 }
 
+/// For a request that has found no room.
+async fn turn_away(
+    service: &dyn Service,
+    token: &Token,
+    request: Request,
+    mut refusal: ApiError,
+) -> Response {
+    if request.method() == Method::POST && pattern_of(&request) == "/v1/queries" {
+        // Otherwise its client would try every other node too, and so add to their load.
+        let key = request.headers().get(IDEMPOTENCY_KEY).map(|key| key.as_bytes().to_vec());
+        let busy = service.refuse_unless_saved(token, &key.unwrap_or_default()).await;
+        refusal = busy.err().unwrap_or(refusal);
+    }
+    let entry = PendingEntry::begin(service, token, &request, RecordingRight::default());
+    drop(request);
+    match entry {
+        Ok(entry) => entry.finish(refusal.into_response()).await,
+        Err(_) => refusal.into_response(),
+    }
+}
+
 pub(super) async fn admit(
     State(service): Shared,
     Extension(connection): Extension<Arc<Connection>>,
@@ -161,13 +182,10 @@ pub(super) async fn admit(
         outcome => outcome?,
     };
     let ends_own_token = revokes_own(&request, &token);
-    let slot = service.quotas().requests.try_take(&token.user, 1);
-    if slot.is_err() && request.method() == Method::POST && pattern_of(&request) == "/v1/queries" {
-        // Otherwise its client would try every other node too, and so add to their load.
-        let key = request.headers().get(IDEMPOTENCY_KEY).map(|key| key.as_bytes().to_vec());
-        service.refuse_unless_saved(&token, &key.unwrap_or_default()).await?;
-    }
-    let slot = slot?;
+    let slot = match service.quotas().requests.try_take(&token.user, 1) {
+        Ok(slot) => slot,
+        Err(refusal) => return Ok(turn_away(&*service, &token, request, refusal).await),
+    };
     let allowance = Allowance::new(&*service, &token.user);
     let entry = PendingEntry::begin(&*service, &token, &request, allowance.recording.clone())?;
     let subject = match subject_of(&*service, &token, &mut request).await {
