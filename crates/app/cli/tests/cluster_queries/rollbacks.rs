@@ -20,6 +20,16 @@ use crate::audit::destroy_machine;
 use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, spawn_node};
 use crate::strangers::trusting;
 
+const RESTORE_ORDERS: [&str; 7] = [
+    "restart rebuild restore",
+    "restart restore rebuild",
+    "rebuild restart restore",
+    "rebuild restore restart",
+    "restore rebuild restart",
+    "pause restart resume rebuild pause restore resume",
+    "stop pause restore restart resume rebuild",
+];
+
 /// What nodes keep in etcd. The launcher's keys, and those under leases, are left alone.
 #[derive(Default)]
 pub(crate) struct Snapshot(Vec<KeyValue>);
@@ -256,15 +266,7 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
     .await;
     revoke(&site, &leaver.session().await.unwrap().id).await;
 
-    for steps in [
-        "restart rebuild restore",
-        "restart restore rebuild",
-        "rebuild restart restore",
-        "rebuild restore restart",
-        "restore rebuild restart",
-        "pause restart resume rebuild pause restore resume",
-        "stop pause restore restart resume rebuild",
-    ] {
+    for steps in RESTORE_ORDERS {
         let later = site.token_for("since-the-backup").await.token;
         await_ledger(&etcd, &later.id).await;
         let unstored = site.token_for("at-the-last-moment").await.token;
