@@ -1,7 +1,7 @@
 //! Sends one request to as many members as it takes: etcd's policy for [`contrail_failover`].
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use contrail_failover::{Attempt, Failure, OnError, Policy};
@@ -23,6 +23,8 @@ const HEDGE_AFTER_ELECTION: Duration = Duration::from_millis(500);
 /// an etcd that has once fallen behind would get ten copies of each call, and stay behind.
 const HEDGE_PER_LATENCY: u32 = 2;
 const HEDGE_WHEN_SLOW_MAX: Duration = Duration::from_secs(1);
+/// No answer counts as slower than this, so every call has time for a second copy.
+const LATENCY_MAX: Duration = Duration::from_millis(1500);
 /// Long enough for an election and a second try at it.
 pub(crate) const CALL_DEADLINE: Duration = Duration::from_secs(5);
 /// How long a member that has answered with an error is left alone.
@@ -36,6 +38,8 @@ pub(crate) struct Members {
     answers: Arc<AtomicU64>,
     /// How long the winning copies of the latest calls took, in milliseconds. Each quick one halves it.
     latency: Arc<AtomicU64>,
+    /// When any call last sent a further copy.
+    hedged_at: Arc<Mutex<Instant>>,
     is_silent: watch::Sender<bool>,
     is_full: watch::Sender<bool>,
 }
@@ -72,6 +76,7 @@ impl Members {
             preferred,
             answers: Arc::default(),
             latency: Arc::default(),
+            hedged_at: Arc::new(Instant::now().into()),
             is_silent: watch::Sender::new(false),
             is_full: watch::Sender::new(false),
         }
@@ -126,6 +131,9 @@ impl Members {
             if start.elapsed() >= HEDGE_AFTER && self.answers.load(Relaxed) == answers_before {
                 self.set_silent(true);
             }
+            if attempt.number > 0 {
+                *self.hedged_at.lock().unwrap() = attempt.started_at;
+            }
             let member = (first + attempt.endpoint) % self.clients.len();
             let response = request(self.client(member));
             async move {
@@ -178,8 +186,15 @@ impl Members {
         (latency * HEDGE_PER_LATENCY).clamp(usual, HEDGE_WHEN_SLOW_MAX)
     }
 
+    /// When a copy that was sent then may be followed by another. While it is no later than answers have lately been, all
+    /// calls take turns: one copy finds a better member, and a copy of each would double the load of a saturated etcd.
+    fn turn_to_hedge(&self, sent_at: Instant) -> Instant {
+        let latency = Duration::from_millis(self.latency.load(Relaxed));
+        (*self.hedged_at.lock().unwrap() + HEDGE_AFTER).min(sent_at + latency * HEDGE_PER_LATENCY)
+    }
+
     fn note_latency(&self, latency: Duration) {
-        let milliseconds = latency.min(HEDGE_WHEN_SLOW_MAX).as_millis() as u64;
+        let milliseconds = latency.min(LATENCY_MAX).as_millis() as u64;
         self.latency.store(milliseconds.max(self.latency.load(Relaxed) / 2), Relaxed);
     }
 
@@ -209,8 +224,9 @@ impl Policy<Error> for CallPolicy<'_> {
             0 => HEDGE_AFTER,
             _ => self.members.pause_between_copies(started_at - self.start),
         };
+        let due = (started_at + pause).max(self.members.turn_to_hedge(started_at));
         // A copy that has failed is replaced at once.
-        self.failed_at.filter(|&failed_at| failed_at > started_at).or(Some(started_at + pause))
+        self.failed_at.filter(|&failed_at| failed_at > started_at).or(Some(due))
     }
 
     fn on_error(&mut self, _: &Attempt, error: &Error) -> OnError {
@@ -247,6 +263,7 @@ impl std::fmt::Debug for Members {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join_all;
     use tokio::time::sleep;
 
     use super::*;
@@ -309,6 +326,24 @@ mod tests {
         for _ in 0..10 {
             assert_eq!(copies(&members, |_| SECOND).await, 2);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_calls_to_a_slow_etcd_send_only_a_few_further_copies_between_them() {
+        let members = members().await;
+        copies(&members, |_| SECOND).await;
+        let sent = join_all((0..100).map(|_| copies(&members, |_| SECOND))).await;
+        assert!(sent.iter().sum::<usize>() <= 104, "{sent:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_calls_leave_a_silent_member_soon_after_one_has_found_a_quick_one() {
+        let members = members().await;
+        copies(&members, |_| SECOND).await;
+        let takes = |at: Duration| if at.is_zero() { CALL_DEADLINE } else { Duration::ZERO };
+        let start = Instant::now();
+        join_all((0..100).map(|_| copies(&members, takes))).await;
+        assert!(start.elapsed() <= 3 * HEDGE_AFTER);
     }
 
     #[tokio::test(start_paused = true)]

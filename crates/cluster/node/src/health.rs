@@ -36,8 +36,8 @@ const LATENESS_SMOOTHING: u32 = 4;
 const WITNESSES: usize = 3;
 /// Enough for two TLS handshakes and a lost packet.
 const WITNESS_TIMEOUT: Duration = Duration::from_millis(400);
-/// For a node that has been slow within [`SLOWNESS_LINGERS`]. Its calls take seconds though it reaches its peers.
-const SLOW_WITNESS_TIMEOUT: Duration = Duration::from_secs(6);
+/// A node that has been slow within [`SLOWNESS_LINGERS`] is *starved*. Its calls take seconds though nothing has failed.
+pub(crate) const STARVED_PATIENCE: Duration = Duration::from_secs(6);
 const SLOWNESS_LINGERS: Duration = Duration::from_secs(30);
 const WITNESS_INTERVAL: Duration = Duration::from_millis(200);
 const ROOM_PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -178,6 +178,12 @@ impl Health {
 
     pub(crate) fn is_degraded(&self) -> bool {
         !self.conditions.borrow().is_empty()
+    }
+
+    /// See [`STARVED_PATIENCE`]. A node that alone is slow does not count, since others would do its work better.
+    pub(crate) fn is_starved(&self) -> bool {
+        let last_slow_at = *self.last_slow_at.lock().unwrap();
+        is_starved(last_slow_at) && !self.has(&[HealthCondition::SlowerThanPeers])
     }
 
     /// Since when it has had some condition that the others are not known to share.
@@ -332,9 +338,13 @@ impl Health {
 /// give its jobs away, and nodes that are all short of CPU would do little else.
 async fn witnesses_are_overdue(last_slow_at: impl Fn() -> Option<Instant>) {
     sleep(WITNESS_TIMEOUT).await;
-    if last_slow_at().is_some_and(|then| then.elapsed() < SLOWNESS_LINGERS) {
-        sleep(SLOW_WITNESS_TIMEOUT - WITNESS_TIMEOUT).await;
+    if is_starved(last_slow_at()) {
+        sleep(STARVED_PATIENCE - WITNESS_TIMEOUT).await;
     }
+}
+
+fn is_starved(last_slow_at: Option<Instant>) -> bool {
+    last_slow_at.is_some_and(|then| then.elapsed() < SLOWNESS_LINGERS)
 }
 
 /// A node whose etcd is full may get no requests, so it must find out by itself when that ends.

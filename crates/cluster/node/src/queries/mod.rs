@@ -43,6 +43,7 @@ mod relay;
 mod results;
 mod saves;
 mod setbacks;
+mod shared_reads;
 mod shares;
 mod sinks;
 mod state;
@@ -98,6 +99,7 @@ use self::quick::QuickMemory;
 use self::record::{Job, Record};
 pub(crate) use self::record::{Question, unix_milliseconds};
 use self::saves::Saves;
+use self::shared_reads::SharedReads;
 pub(crate) use self::sinks::Division;
 use self::state::Outcome;
 pub(crate) use self::status_view::load_of;
@@ -127,6 +129,7 @@ pub(crate) struct Queries {
     saves: Saves,
     key_checks: KeyChecks,
     origins: Cache<QueryId, Origin>,
+    statuses: SharedReads<QueryId, Result<QueryStatus, ApiError>>,
     parts: Dependencies,
     /// What this node coordinates, or has just finished.
     attempts: Mutex<HashMap<QueryId, Arc<Attempt>>>,
@@ -166,16 +169,18 @@ pub(crate) struct Dependencies {
 impl Queries {
     pub(crate) fn new(etcd: Etcd, parts: Dependencies) -> Arc<Queries> {
         let (metrics, quick_bytes) = (QueryMetrics::default(), parts.lingering_bytes / 4);
+        let health = parts.health.clone();
         Arc::new(Queries {
             query_store: QueryStore::new(etcd.clone(), metrics.failed.clone())
                 .with_ledger(parts.ledger.clone()),
-            leases: Leases::new(etcd.clone()),
+            leases: Leases::new(etcd.clone(), move || health.is_starved()),
             door: Door::default(),
             overflowing_flows: Arc::default(),
             quick: QuickMemory::new(quick_bytes),
             saves: Saves::default(),
             key_checks: KeyChecks::start(etcd.clone()),
             origins: Cache::new(REMEMBERED_MAX),
+            statuses: SharedReads::new(),
             etcd,
             lingering_room: Semaphore::new((parts.lingering_bytes - quick_bytes) as usize),
             parts,
@@ -192,9 +197,12 @@ impl Queries {
     }
 
     pub(crate) async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
-        let (snapshot, progress) = self.look(id).await?;
-        let status = snapshot.record.status(id);
-        Ok(QueryStatus { progress: status.progress.clone().or(progress), ..status })
+        let read = async {
+            let (snapshot, progress) = self.look(id).await?;
+            let status = snapshot.record.status(id);
+            Ok(QueryStatus { progress: status.progress.clone().or(progress), ..status })
+        };
+        self.statuses.read(id, read).await
     }
 
     pub(crate) async fn origin(&self, id: QueryId) -> Result<Origin, ApiError> {

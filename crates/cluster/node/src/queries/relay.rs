@@ -15,6 +15,7 @@ use super::Queries;
 use super::attempt::HEARTBEAT;
 use super::leases::LEASE_LIFE;
 use super::query_store::{Owner, QuerySnapshot};
+use crate::health::Health;
 
 /// With one doubt for each missed heartbeat, a coordinator outlasts one lost packet.
 const FIRST_DOUBTS_MAX: u32 = 3;
@@ -40,8 +41,10 @@ struct Doubts {
 }
 
 impl Relay {
-    pub(super) fn new(snapshot: &QuerySnapshot, owner: Owner) -> Relay {
-        let doubts = Doubts::new(snapshot.record.failures.distrusted(), snapshot.has_mark);
+    pub(super) fn new(snapshot: &QuerySnapshot, owner: Owner, health: &Health) -> Relay {
+        // On starved nodes every query is a long one.
+        let is_long = snapshot.has_mark || health.is_starved();
+        let doubts = Doubts::new(snapshot.record.failures.distrusted(), is_long);
         Relay { id: snapshot.id, owner, doubts }
     }
 
@@ -127,9 +130,9 @@ impl Relay {
 }
 
 impl Doubts {
-    fn new(distrusted: u32, has_mark: bool) -> Doubts {
+    fn new(distrusted: u32, is_long: bool) -> Doubts {
         let count_max = FIRST_DOUBTS_MAX << distrusted.min(DOUBLINGS_MAX);
-        let long_from = Instant::now() + if has_mark { Duration::ZERO } else { LEASE_LIFE };
+        let long_from = Instant::now() + if is_long { Duration::ZERO } else { LEASE_LIFE };
         Doubts { count: 0, count_max, first_at: None, long_from }
     }
 

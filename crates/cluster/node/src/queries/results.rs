@@ -221,7 +221,8 @@ impl Results {
             };
             self.memory.cover_relay()?;
             let known = self.relay.take().filter(|relay| relay.owner == owner);
-            let mut relay = known.unwrap_or_else(|| Relay::new(&snapshot, owner));
+            let mut relay =
+                known.unwrap_or_else(|| Relay::new(&snapshot, owner, &self.queries.parts.health));
             if relay.has_given_up() {
                 relay.try_again();
                 self.usurp(snapshot, &relay).await?;

@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::coordinator::Start;
 use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT};
+use super::leases::LEASE_LIFE;
 use super::query_store::{Ownership, QuerySnapshot};
 use super::setbacks::PAUSE_MIN;
 use super::state::Outcome;
@@ -77,11 +78,13 @@ impl Queries {
     }
 
     /// A coordinator that is still at work, though its lease has lapsed, gets time to write its key again.
+    /// Among starved nodes it needs longer for that, and to answer at all.
     async fn give_way_to(&self, holder: PeerId, id: QueryId) -> Result<(), ApiError> {
         if let Some(member) = self.parts.roster.member(holder).await.map_err(unavailable)? {
             let inspection = self.parts.dialer.inspect(&member.peer, id.to_string());
-            if let Ok(Ok(_)) = timeout(HOLDER_TIMEOUT, inspection).await {
-                sleep(HOLDER_HEAD_START).await;
+            let least = if self.parts.health.is_starved() { LEASE_LIFE } else { Duration::ZERO };
+            if let Ok(Ok(_)) = timeout(HOLDER_TIMEOUT.max(least), inspection).await {
+                sleep(HOLDER_HEAD_START.max(least)).await;
             }
         }
         Ok(())
