@@ -17,4 +17,7 @@ A generation is now random, since a deleted graph's successor began at 0 again. 
 
 **Cost.** A new field in the record, which 0.2.0 ignores. One renewal every 2.5 s for each reading.
 
+**Later.** That fix let one failed read discard a whole graph, which a loaded store can cause. Queries and followers now read a second time before they call a graph damaged.
+Real damage costs a query half a second more for that.
+
 **Tests.** `only_a_root_that_should_be_whole_has_its_graph_discarded`, `a_query_whose_roots_keep_being_deleted_reads_the_newest_and_discards_nothing`. J11 has none, since the write that raced is gone.

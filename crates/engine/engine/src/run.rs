@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, Weak},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -16,7 +17,10 @@ use contrail_scheduler::{
     QueryId, Stored, TICK, TaskError, TraceEntry, UserId,
 };
 use futures::TryStreamExt;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -39,6 +43,8 @@ pub struct Run {
     prepared: Option<Prepared>,
     /// Its wait for a follower, which goes on while nobody calls.
     awaiting: Option<AbortOnDropHandle<()>>,
+    /// A read of its stream has failed, which has yet to be reported.
+    doubts_stream: bool,
     /// The graph that it makes, if it is a link.
     graph: Option<(RecordingId, Policy)>,
     monitor: Monitor,
@@ -82,6 +88,7 @@ struct Fetched {
 type Fetch = AbortOnDropHandle<Result<Bytes, TaskError>>;
 
 const PARTS_FETCHED_AT_ONCE: usize = 4;
+const PAUSE_BEFORE_SECOND_READ: Duration = Duration::from_millis(500);
 /// No executor makes a larger part.
 const PART_BYTES_MAX: u64 = 64 << 20;
 
@@ -275,6 +282,7 @@ impl Run {
             is_complete,
             prepared,
             awaiting: None,
+            doubts_stream: false,
             graph: None,
             monitor,
             wake,
@@ -372,8 +380,14 @@ impl Run {
         if let Some(followed) = &prepared.followed {
             // A root is held for its readers, but a node that has been paused or cut off loses its holds.
             tracing::info!(query = %self.query, %failure, "planning a query again");
-            followed.report_unreadable(&self.driver).await?;
-            return self.replan_on_stream().await;
+            // One failed read may be the fault of a node or of a loaded store, and must not cost the run its graph.
+            match self.doubts_stream {
+                true => followed.report_unreadable(&self.driver).await?,
+                false => sleep(PAUSE_BEFORE_SECOND_READ).await,
+            }
+            self.replan_on_stream().await?;
+            self.doubts_stream = !self.doubts_stream;
+            return Ok(());
         }
         let (driver, id) = (self.driver.clone(), RecordingId(prepared.own_passes.layout.recording));
         let query = prepared.own_passes.query.clone();

@@ -34,6 +34,8 @@ const BEHIND_MAX: Duration = Duration::from_secs(2);
 /// After so many failures in a row, or in a store that is full, the stream pauses for this long.
 const FAILURES_MAX: u32 = 4;
 const PAUSE: Duration = Duration::from_secs(600);
+/// A graph is damaged if its follower fails to read it twice within this long.
+const MISREAD_REMEMBERED: Duration = Duration::from_secs(1800);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Ending {
@@ -70,36 +72,51 @@ struct Newest {
 
 impl<'a> Follower<'a> {
     pub(super) async fn run(node: &'a Node, ownership: &'a mut Ownership) -> Ending {
-        let id = ownership.id;
+        let (id, mut misread_at) = (ownership.id, None::<Instant>);
         let follow = async {
-            let Some((mut follower, mut stream)) = Follower::begin(node, ownership).await? else {
-                return anyhow::Ok(Ending::Left);
-            };
-            tracing::info!(stream = %id, from = follower.record.tip.span().end.0, "following a run");
-            loop {
-                let pause = if follower.goal.is_awaited {
-                    POLL_INTERVAL_WHILE_ASKED
-                } else {
-                    POLL_INTERVAL
-                        .mul_f64((node.followers.per_core(node) / FOLLOWERS_PER_CORE).max(1.0))
-                };
-                let is_own = tokio::select! {
-                    outcome = stream.advanced() => match outcome {
-                        Ok(()) => follower.publish(&mut stream).await,
-                        Err(halt) => return follower.halt(halt).await,
-                    },
-                    () = sleep(pause) => true,
-                };
-                // Without etcd the work goes on.
-                if !is_own || follower.look(&stream).await.is_ok_and(|goes_on| !goes_on) {
-                    return Ok(Ending::Left);
+            while let Some((mut follower, stream)) = Follower::begin(node, ownership).await? {
+                match follower.follow(stream).await {
+                    // One failed read may be the fault of a loaded store, and must not cost the run its graph.
+                    Err(Halt::Failed(Failure::Graph(reason)))
+                        if misread_at.is_none_or(|then| then.elapsed() > MISREAD_REMEMBERED) =>
+                    {
+                        tracing::info!(stream = %id, reason, "reading a run's graph once more");
+                        misread_at = Some(Instant::now());
+                    }
+                    Err(halt) => return follower.halt(halt).await,
+                    Ok(()) => break,
                 }
             }
+            Ok(Ending::Left)
         };
         follow.await.unwrap_or_else(|error| {
             tracing::info!(stream = %id, %error, "cannot follow a run now");
             Ending::Failed
         })
+    }
+
+    /// Returns once the stream needs no follower, or has another.
+    async fn follow(&mut self, mut stream: Stream) -> Result<(), Halt> {
+        tracing::info!(stream = %self.id, from = self.record.tip.span().end.0, "following a run");
+        loop {
+            let pause = if self.goal.is_awaited {
+                POLL_INTERVAL_WHILE_ASKED
+            } else {
+                let load = self.node.followers.per_core(self.node) / FOLLOWERS_PER_CORE;
+                POLL_INTERVAL.mul_f64(load.max(1.0))
+            };
+            let is_own = tokio::select! {
+                outcome = stream.advanced() => {
+                    outcome?;
+                    self.publish(&mut stream).await
+                }
+                () = sleep(pause) => true,
+            };
+            // Without etcd the work goes on.
+            if !is_own || self.look(&stream).await.is_ok_and(|goes_on| !goes_on) {
+                return Ok(());
+            }
+        }
     }
 
     /// `None` if there is nothing to follow.
