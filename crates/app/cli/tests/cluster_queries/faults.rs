@@ -259,6 +259,13 @@ async fn a_lost_answer_is_computed_again(site: &Site, recording: &str) {
         eventually("the answer is stored again, in place of what was left", are_new).await;
         let after = site.client.status(&id).await.unwrap();
         assert_eq!((after.state, after.answer), (QueryState::Done, before.answer));
+
+        // Only the store can give the new parts to another node, which would replace any that is damaged.
+        let owner = format!("/contrail/owners/{id}");
+        eventually("the repair is over", async || site.etcd_get(&owner).await.is_none()).await;
+        let repaired = site.client.status(&id).await.unwrap();
+        assert_answer(&site.through_other_than(&repaired.coordinator), &id, &expected).await;
+        assert_eq!(site.client.status(&id).await.unwrap().attempts, repaired.attempts);
     }
 }
 

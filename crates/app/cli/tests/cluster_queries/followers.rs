@@ -166,14 +166,6 @@ async fn graph_of(client: &Client, length: &Recording) -> Graph {
     graphs.find(|graph| graph.policy == Policy::Table.name()).unwrap()
 }
 
-/// The first query may have to ask for the graph, and on a crowded machine need not get it in time.
-async fn assert_comes_to_be_linked(site: &Site, length: &Recording) {
-    ask(site, length, Policy::Table).await;
-    let is_linked = async || graph_of(&site.client, length).await.state == GraphState::Linked;
-    eventually("the length is linked", is_linked).await;
-    assert_read_from_graph(site, length, Policy::Table).await;
-}
-
 async fn follower(site: &Site, policy: Policy) -> Option<Follower> {
     let followers = site.client.followers().await.unwrap();
     followers.into_iter().find(|follower| follower.policy == policy.name())
@@ -350,7 +342,7 @@ async fn runs_that_share_lengths_each_have_their_own_graph() {
     eventually("it is announced", async || follower(&site, Policy::Table).await.is_some()).await;
     let (longer, own) = (replica.grow_to(3).await, run.grow_to(2).await);
     for length in [&longer, &own] {
-        assert_comes_to_be_linked(&site, length).await;
+        assert_read_from_graph(&site, length, Policy::Table).await;
     }
 
     GrowingRun::of(&site, "copy", Vec::new()).await.save(own.clone()).await;
@@ -378,7 +370,7 @@ async fn a_length_that_begins_before_its_runs_graph_is_not_called_linked_and_can
     let early = run.grow_until(|span| span.end.0 >= INSTRUCTIONS / 10).await;
     let newest = run.grow_until(|span| span.start > early.span().start).await;
     site.client.unlink(newest.id(), Policy::Table).await.unwrap();
-    assert_comes_to_be_linked(&site, &newest).await;
+    assert_read_from_graph(&site, &newest, Policy::Table).await;
 
     let graph = graph_of(&site.client, &early).await;
     assert_eq!((graph.state, graph.follower), (GraphState::Absent, None));
