@@ -176,12 +176,16 @@ pub fn has_claims(recording: RecordingId, claims: &[UploadId], revision: i64) ->
 
 /// For the same transaction: the recording stays readable for the query until [`unpin`].
 pub fn pin(recording: RecordingId, query: impl Display, user: &str) -> TxnOp {
-    TxnOp::put(format!("{}{query}", pins_key(recording)), user, None)
+    TxnOp::put(pin_key(recording, query), user, None)
 }
 
 /// For the transaction that ends a query.
 pub fn unpin(recording: RecordingId, query: impl Display) -> TxnOp {
-    TxnOp::delete(format!("{}{query}", pins_key(recording)), None)
+    TxnOp::delete(pin_key(recording, query), None)
+}
+
+pub fn pin_key(recording: RecordingId, query: impl Display) -> String {
+    format!("{}{query}", pins_key(recording))
 }
 
 impl Catalog {

@@ -153,7 +153,7 @@ async fn the_widest_flow_is_not_saved_if_any_of_its_runs_has_just_gone() {
     let seen = query_store.preconditions(&record).await.unwrap();
     let outcome = query_store.create(new_id(), &record, owner, &seen).await;
     let is_refused = outcome.is_err_and(|error| error.message.contains("has just gone"));
-    contrail_testkit::open_bug("K50", "it is saved", || assert!(is_refused, "it is saved"));
+    assert!(is_refused, "it is saved");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -52,8 +52,6 @@ const PAGE_BYTES: usize = 1 << 20;
 pub(super) const RECORDS_PER_READ: usize = 25;
 /// What a link that failed as `over_budget` leaves among the past links.
 const DID_NOT_FIT: &str = "over_budget";
-/// So many of a flow's recordings are checked as it is saved. The others were listed a moment ago.
-const CHECKED_LENGTHS_MAX: usize = 20;
 /// So many of a quick query's claims are checked as it is saved. To name one that has gone does no harm.
 const CHECKED_CLAIMS_MAX: usize = 32;
 /// What making a page may need: each record is read, parsed and written again.
@@ -341,16 +339,8 @@ impl QueryStore {
         if is_large(record) {
             changes.push(TxnOp::put(key(&large_prefix(record), id), "", None));
         }
-        let lengths = pins::besides_its_own(record).into_iter().take(CHECKED_LENGTHS_MAX);
-        let lengths_exist = Vec::from_iter(lengths.map(contrail_catalog::exists));
-        conditions.extend(lengths_exist.clone());
+        self.pin_scope(id, record, lease).await?;
         let revision = self.take(id, record, (me, lease), conditions, changes).await?;
-        if revision.is_none()
-            && !lengths_exist.is_empty()
-            && !self.txn(Txn::new().when(lengths_exist)).await?.succeeded()
-        {
-            return Err(unavailable("a length that the flow may need has just gone; ask again"));
-        }
         if revision.is_some() {
             self.add_to_ledger(id, record, None).await;
         }

@@ -7,19 +7,50 @@
 use contrail_api::ApiError;
 use contrail_catalog::Catalog;
 use contrail_engine::QueryId;
-use contrail_etcd::{Compare, CompareOp, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Lease, Txn, TxnOp, TxnResponse};
 use contrail_recording::RecordingId;
+use futures::future::try_join_all;
 
 use super::QueryStore;
-use super::keys::{DEBTS, key, running_prefix};
+use super::keys::{DEBTS, QUERIES, key, running_prefix};
 use crate::queries::record::Record;
-use crate::stored::encode;
+use crate::stored::{encode, unavailable};
 
 /// etcd allows 128 operations in a transaction. For a nested one it deducts the number of its parent's
 /// conditions or of its changes, whichever is greater.
 const PINS_PER_BATCH: usize = 100;
 
 impl QueryStore {
+    /// For a flow that is about to be saved under `lease`. Fails unless all its recordings are still there.
+    ///
+    /// No transaction can check so many. So they are pinned first, under that lease, and checked afterwards.
+    pub(super) async fn pin_scope(
+        &self,
+        id: QueryId,
+        record: &Record,
+        lease: &Lease,
+    ) -> Result<(), ApiError> {
+        let others = besides_its_own(record);
+        // A late copy must not touch the pins of the saved flow.
+        let unless_saved = async |changes: Vec<TxnOp>| {
+            let is_unsaved = Compare::create_revision(key(QUERIES, id), CompareOp::Equal, 0);
+            self.txn(Txn::new().when([is_unsaved]).and_then(changes)).await
+        };
+        let pin = |it| TxnOp::put(contrail_catalog::pin_key(it, id), "", lease.attach());
+        if others.is_empty() || !unless_saved(in_batches(&others, pin)).await?.succeeded() {
+            return Ok(());
+        }
+        let checks = others.chunks(PINS_PER_BATCH).map(|batch| {
+            let all_exist = Vec::from_iter(batch.iter().copied().map(contrail_catalog::exists));
+            self.txn(Txn::new().when(all_exist))
+        });
+        if try_join_all(checks).await?.iter().all(TxnResponse::succeeded) {
+            return Ok(());
+        }
+        unless_saved(unpin(id, &others)).await?;
+        Err(unavailable("a length that the flow may need has just gone; ask again"))
+    }
+
     /// For a recording that a flow has reached. It does nothing once the flow has ended.
     pub(in crate::queries) async fn pin_as_used(
         &self,
@@ -64,12 +95,10 @@ pub(super) fn pinned_by(record: &Record) -> Vec<RecordingId> {
     [vec![record.recording()], besides_its_own(record)].concat()
 }
 
-/// The lengths of growing runs come first, since those go soonest.
-pub(super) fn besides_its_own(record: &Record) -> Vec<RecordingId> {
+fn besides_its_own(record: &Record) -> Vec<RecordingId> {
     let Some(across) = record.across() else { return Vec::new() };
     let mut listed = std::collections::HashSet::from([record.recording()]);
-    let all = across.scope.growing_lengths().chain(across.scope.recordings());
-    all.filter(|&recording| listed.insert(recording)).collect()
+    across.scope.recordings().filter(|&recording| listed.insert(recording)).collect()
 }
 
 fn in_batches(recordings: &[RecordingId], change: impl Fn(RecordingId) -> TxnOp) -> Vec<TxnOp> {
