@@ -20,6 +20,15 @@ with a reset. And a slow client may not stall another, so beside one that waits,
 The client sees the reset in both cases. Since the recorder holds nothing for a lone client any more,
 `a_reply_that_a_killed_recorder_still_held_ends_in_a_reset` now has a second one.
 
+A second attempt looked for a way to have Linux deliver a closed socket's bytes, and then reset it. Of 3,946,560 bytes that a stalled client had yet to read:
+
+| the socket was closed | arrived | end |
+|---|---|---|
+| plainly, or with `TCP_LINGER2` off | all | clean |
+| with `SO_LINGER` of 0, or with unread input | 95,808 | reset |
+
+So only a process that outlives the recorder could give both, and systemd ends those with it. A clean end would bring back E8, in which half a reply passes for the whole.
+
 **Tests.** `a_stalled_backend_gets_all_that_was_written_before_a_stop_or_a_kill`,
 `a_stalled_backend_behind_a_slow_link_gets_all_that_was_written_before_a_kill`,
 `a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_kill`. What is left:

@@ -300,7 +300,7 @@ impl Connection {
             self.unacknowledged += written;
             self.progressed_at = Instant::now();
         }
-        self.unsent = VecDeque::new();
+        (self.unsent, self.stalled) = Default::default();
         self.choose_how_to_close();
         self.end_output(self.output);
     }
@@ -346,4 +346,27 @@ fn write_some(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
         }
     }
     Ok(written)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_that_has_caught_up_is_forgiven_its_pauses() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, peer) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let mut connection = Connection::new(TcpStream::from_std(socket), peer, Origin::Accepted);
+        while !connection.is_full() {
+            connection.send(&[0; 1 << 16]);
+        }
+        connection.stalled = Duration::from_secs(1);
+        while connection.has_unsent() {
+            assert_ne!(client.read(&mut [0; 1 << 16]).unwrap(), 0);
+            connection.flush();
+            assert_eq!(connection.stalled.is_zero(), !connection.has_unsent());
+        }
+    }
 }

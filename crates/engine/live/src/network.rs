@@ -216,9 +216,12 @@ impl Network {
         }
     }
 
-    /// Resets the connections on which the guest could have sent more.
+    /// Resets the clients to which the guest could have sent more. A backend is spared, as on Linux,
+    /// since a reset would drop much that the program counts as passed on.
     pub(crate) fn abort_unfinished(&mut self) {
-        let unfinished = self.connections.extract_if(|_, one| one.output == Output::Open);
+        let unfinished = self
+            .connections
+            .extract_if(|_, one| one.output == Output::Open && one.origin == Origin::Accepted);
         unfinished.for_each(|(_, connection)| connection.reset());
     }
 

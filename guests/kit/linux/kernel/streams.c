@@ -73,6 +73,7 @@ static long read_stream(struct file *file, void *bytes, size_t capacity, int fla
     bool was_full = stream->peer && room_of(stream->peer) == 0;
     unread_take(stream, length);
     stream->is_unanswered = true;
+    stream->waits_when_read = thread_waits;
     if (was_full) file_changed(&stream->peer->file);
     return length;
 }
@@ -87,7 +88,8 @@ static bool another_client_waits(const struct stream *slow) {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
         for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket) {
             bool is_live = each != slow && each->origin == ACCEPTED && !each->output_has_ended;
-            if (is_live && (each->is_unanswered || buffer_length(&each->unread) > 0)) return true;
+            bool is_in_hand = each->is_unanswered && each->waits_when_read == thread_waits;
+            if (is_live && (is_in_hand || buffer_length(&each->unread) > 0)) return true;
         }
     return false;
 }

@@ -87,9 +87,12 @@ static void schedule(void) {
     free_exited_thread();
 }
 
+unsigned thread_waits;
+
 long thread_wait(const void *awaited, int64_t deadline) {
     struct thread *thread = current_thread;
     if (signals_due(thread)) return -EINTR;
+    thread_waits++;
     thread->is_waiting = true;
     thread->awaited = awaited;
     timer_start(&thread->timeout, deadline);
@@ -99,7 +102,7 @@ long thread_wait(const void *awaited, int64_t deadline) {
 
 long thread_wait_restartably(const void *awaited, int64_t deadline) {
     long result = thread_wait(awaited, deadline);
-    return result == -EINTR && deadline == NEVER && !was_signalled ? -ERESTART : result;
+    return result == -EINTR && deadline == NEVER ? -ERESTART : result;
 }
 
 void thread_end_wait(struct thread *thread, long result) {

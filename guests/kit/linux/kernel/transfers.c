@@ -35,11 +35,6 @@ static long await_change(struct transfer *transfer) {
     }
     if (!transfer->deadline) transfer->deadline = deadline_of_timeout(transfer->timeout);
     long result = thread_wait_restartably(transfer->file, transfer->deadline);
-    /* The stop's SIGTERM ends other waits for good. This one will end when its channel fails, and
-     * an EINTR that the program does not expect could pass for the end of a message. */
-    struct stream *stream = stream_of(transfer->file);
-    if (result == -EINTR && !transfer->timeout && stream && stream->channel != NO_CHANNEL)
-        return -ERESTART;
     return result == -ETIMEDOUT ? -EAGAIN : result;
 }
 

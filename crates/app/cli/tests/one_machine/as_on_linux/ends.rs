@@ -187,6 +187,24 @@ fn a_program_can_save_its_state_after_the_stop_has_failed_an_idle_client() {
 }
 
 #[test]
+fn the_stops_signal_lets_a_read_of_a_pipe_restart() {
+    let source = r#"static int ends[2];
+    static void wake(int signal) { write(ends[1], "!", 1); }
+    static void run(void) {
+        pipe(ends);
+        signal(SIGTERM, wake);
+        say("ready");
+        report(read(ends[0], block, 9));
+    }"#;
+    let peers = |service: &mut Service| {
+        service.hear(1);
+        service.signal(Signal::TERM);
+        service.hear(1);
+    };
+    compare(source, peers, &["ready", "1"]);
+}
+
+#[test]
 fn a_stop_does_not_end_a_timeout() {
     let program = Program::build(
         r#"static void run(void) {

@@ -117,6 +117,16 @@ fn a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_stop() {
 }
 
 #[test]
+fn a_stalled_backend_gets_all_that_was_written_though_the_program_computes_through_the_stop() {
+    let source = WRITES_UNTIL_STALLED.replace("PEER", "dial_backend()").replace("pause()", "");
+    let program = Program::build(&source);
+    for service in [program.native(), program.recorded()] {
+        let backend = service.dialled();
+        stop_beside_a_stalled_peer(service, backend, Signal::TERM);
+    }
+}
+
+#[test]
 fn a_stalled_backend_behind_a_slow_link_gets_all_that_was_written_before_a_kill() {
     const SMALL_BUFFERS: &str = "#include <sys/socket.h>
         #include <sys/syscall.h>
@@ -148,6 +158,24 @@ fn a_client_that_pauses_beside_idle_connections_gets_every_byte() {
         service.read_to_end(&client);
     };
     check(source, peers, &["idle", WHOLE]);
+}
+
+#[test]
+fn a_client_that_pauses_beside_one_whose_message_needed_no_reply_gets_every_byte() {
+    let source = r#"static void run(void) {
+        report(read(next_client(), block, 3));
+        usleep(1000);
+        int client = next_client();
+        for (int i = 0; i < 32; i++) write(client, block, 1 << 20);
+    }"#;
+    let peers = |service: &mut Service| {
+        let _idle = service.client(b"ACK");
+        service.hear(1);
+        let client = service.client(b"");
+        thread::sleep(PAUSE);
+        service.read_to_end(&client);
+    };
+    check(source, peers, &["3", WHOLE]);
 }
 
 #[test]
