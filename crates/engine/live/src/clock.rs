@@ -8,8 +8,9 @@ use rustix::time::{ClockId, clock_gettime};
 /// A smaller change of the wall clock's lead is not told.
 const LEAST_STEP_NANOSECONDS: i64 = 1_000_000;
 const SECOND: i64 = 1_000_000_000;
-/// Events follow a step of the wall clock once it has lasted as long as it is large, or this long.
-const LONGEST_DOUBT: i64 = 60 * SECOND;
+/// Events follow a step of the wall clock once it has lasted this long. Until then their times may be
+/// wrong, and most steps are corrections.
+const DOUBT: i64 = 3 * SECOND;
 /// Beyond this, wrong times are worse than a new recording, in which no answer has earlier sources.
 const LONGEST_STANDSTILL: i64 = 60 * SECOND;
 
@@ -29,11 +30,14 @@ pub(crate) struct Clock {
 struct EventClock {
     /// The wall clock's time less the host's uptime, as far as it is believed.
     boot_time: Option<i64>,
+    /// The same before its last step. A return to this is not doubted.
+    earlier_boot_time: Option<i64>,
     /// The uptime since which the wall clock has said otherwise.
     doubted_since: Option<i64>,
+    /// The time that is believed.
+    now: i64,
+    /// That of the last event.
     latest: i64,
-    /// By how much `latest` is ahead of the time that is believed.
-    excess: i64,
     /// The greatest that `latest` has been, if it was ever set back.
     peak: Option<i64>,
 }
@@ -46,26 +50,23 @@ impl Clock {
 
     /// It follows the wall clock, but stands still if that is set back.
     pub(crate) fn event_time(&mut self) -> Time {
+        self.look();
+        Time(self.events.stamp() as u64)
+    }
+
+    /// The time that an event would have. Unlike one, this does not keep later events from being earlier.
+    pub(crate) fn look(&mut self) -> Time {
         let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
         if let Some(step) = self.events.advance(uptime.as_nanos() as i64, wall().0 as i64) {
-            let seconds = (step / SECOND).abs();
-            (self.warn)(&match step < 0 {
-                true if step < -LONGEST_STANDSTILL => format!(
-                    "the host's clock was set back by {seconds} s, so a new recording begins"
-                ),
-                true => format!(
-                    "the host's clock was set back by {seconds} s, so events keep one wrong time \
-                     for that long"
-                ),
-                false => format!("the host's clock was set forward by {seconds} s"),
-            });
+            let (way, seconds) = (if step < 0 { "back" } else { "forward" }, (step / SECOND).abs());
+            (self.warn)(&format!("the host's clock was set {way} by {seconds} s"));
         }
-        Time(self.events.latest as u64)
+        Time(self.events.latest.max(self.events.now) as u64)
     }
 
     /// Ends a long standstill of the events' time, and says whether there was one.
     pub(crate) fn set_back(&mut self) -> bool {
-        self.event_time();
+        self.look();
         self.events.set_back()
     }
 
@@ -98,21 +99,28 @@ impl EventClock {
         let step = wall - uptime - *boot_time;
         let is_large = step.abs() > SECOND;
         let lasted = uptime - *self.doubted_since.get_or_insert(uptime);
-        let is_believed = !is_large || lasted >= step.abs().min(LONGEST_DOUBT);
+        let is_return =
+            self.earlier_boot_time.is_some_and(|it| (wall - uptime - it).abs() <= SECOND);
+        let is_believed = !is_large || is_return || lasted >= DOUBT;
         if is_believed {
+            self.earlier_boot_time = is_large.then_some(*boot_time).or(self.earlier_boot_time);
             *boot_time += step;
             self.doubted_since = None;
         }
-        self.latest = self.latest.max(*boot_time + uptime);
-        self.excess = self.latest - (*boot_time + uptime);
+        self.now = *boot_time + uptime;
         (is_large && is_believed).then_some(step)
     }
 
+    fn stamp(&mut self) -> i64 {
+        self.latest = self.latest.max(self.now);
+        self.latest
+    }
+
     fn set_back(&mut self) -> bool {
-        let is_far_ahead = self.excess > LONGEST_STANDSTILL;
+        let is_far_ahead = self.latest - self.now > LONGEST_STANDSTILL;
         if is_far_ahead {
             self.peak = self.peak.max(Some(self.latest));
-            self.latest -= std::mem::take(&mut self.excess);
+            self.latest = self.now;
         }
         is_far_ahead
     }
@@ -132,7 +140,7 @@ mod tests {
         readings.map(|(uptime, wall)| {
             clock.advance(uptime * SECOND, wall * SECOND);
             clock.set_back();
-            clock.latest / SECOND
+            clock.stamp() / SECOND
         })
     }
 
@@ -144,7 +152,7 @@ mod tests {
 
     #[test]
     fn events_follow_a_step_forward_that_lasts() {
-        assert_eq!(event_times([(0, 1000), (1, 90_001), (61, 90_061)]), [1000, 1001, 90_061]);
+        assert_eq!(event_times([(0, 1000), (1, 90_001), (4, 90_004)]), [1000, 1001, 90_004]);
         assert_eq!(event_times([(0, 1000), (1, 1006), (6, 1011)]), [1000, 1001, 1011]);
     }
 
@@ -154,9 +162,20 @@ mod tests {
     }
 
     #[test]
-    fn events_wait_out_a_short_step_back() {
-        let readings = [(0, 1000), (1, 991), (10, 1000), (11, 1001), (21, 1011)];
-        assert_eq!(event_times(readings), [1000, 1001, 1010, 1010, 1011]);
+    fn events_follow_a_short_step_back() {
+        let [.., soon, later] = event_times([(0, 1000), (1, 971), (5, 975), (40, 1010)]);
+        assert_eq!(later, 1010);
+        contrail_testkit::open_bug("D1", "stands still", || assert_eq!(soon, 975, "stands still"));
+    }
+
+    #[test]
+    fn a_wrong_clock_leaves_no_trace_if_no_event_has_seen_it() {
+        let mut clock = EventClock::default();
+        for (uptime, wall) in [(0, 1000), (1, 90_001), (500, 90_500), (501, 1501)] {
+            clock.advance(uptime * SECOND, wall * SECOND);
+            assert!(!clock.set_back());
+        }
+        assert_eq!(clock.stamp(), 1501 * SECOND);
     }
 
     #[test]

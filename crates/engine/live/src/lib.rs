@@ -140,7 +140,7 @@ impl Bridge {
 
     fn guest_clock(&mut self) -> Time {
         // Read even if it is not needed, so that it knows how long a step has lasted.
-        let event_time = self.clock.event_time();
+        let event_time = self.clock.look();
         self.steady_time().unwrap_or(event_time)
     }
 
