@@ -40,6 +40,18 @@ const RACE_ENTRANTS_MAX: usize = 16;
 const SILENCED_NODES_MAX: usize = 2;
 const RETRY_BACKOFF: Backoff =
     Backoff { next: Duration::from_millis(10), max: Duration::from_millis(500) };
+/// To send a larger body again costs a thin link much.
+const LARGE_BODY_BYTES: usize = 256 << 10;
+/// Health checks get lost on a full link. So such a request stays with a node that loses races for as long
+/// as it had been under way, up to this.
+const LOSING_STREAK_MAX: Duration = Duration::from_secs(5);
+/// A refused body takes up the link until the refusal arrives. Once it has been refused so often, it
+/// pauses so many times as long, and leaves the link to those that were let in.
+const FREE_REFUSALS: u32 = 3;
+const PAUSE_PER_REFUSAL: u32 = 20;
+const REFUSAL_PAUSE_MAX: Duration = Duration::from_secs(8);
+/// A later refusal has waited for the store.
+const REFUSAL_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Cheap to clone. Clones share connections and the choice of node.
 #[derive(Clone, Debug)]
@@ -72,6 +84,10 @@ pub(crate) struct Watch {
     waited: Duration,
     race: Option<AbortOnDropHandle<Result<usize, String>>>,
     is_stream: bool,
+    /// When the attempt began, if it has a large body.
+    sending_since: Option<Instant>,
+    /// Since when its node has lost every race.
+    losing_since: Option<Instant>,
 }
 
 /// Where one request has been.
@@ -80,12 +96,14 @@ struct Itinerary {
     watch: Watch,
     /// The nodes that took the request and gave no answer, the latest last.
     silenced: Vec<usize>,
+    refusals: u32,
 }
 
 struct FailedAttempt {
     error: Error,
     /// The next attempt has a better node or a new token, so there is nothing to wait for.
     has_remedy: bool,
+    least_pause: Duration,
 }
 
 /// Repeats a request, one attempt at a time. Each goes to the node that is chosen by then.
@@ -165,7 +183,7 @@ impl Client {
         &self,
         build: &impl Fn(&Node) -> RequestBuilder,
         read: &impl Fn(Response) -> F,
-        Itinerary { watch, silenced }: &mut Itinerary,
+        Itinerary { watch, silenced, refusals }: &mut Itinerary,
     ) -> Result<(T, usize), FailedAttempt> {
         let generation = self.connections.generation();
         let unreachable = |problem| self.unreachable(generation, problem);
@@ -176,26 +194,34 @@ impl Client {
         let index = chosen.map_err(unreachable)?;
         watch.begin_anew();
         let (moves_before, was_answered) = (watch.moves, AtomicBool::new(false));
-        let attempt = attempt(build(&self.node(index)), read, &was_answered);
+        let request = build(&self.node(index));
+        watch.sending_since = has_large_body(&request).then(Instant::now);
+        let attempt = attempt(request, read, &was_answered);
         let error = match self.unless_overtaken(index, watch, attempt).await {
             Ok(value) => return Ok((value, index)),
             Err(error) => error,
         };
         silenced.retain(|&node| node != index);
-        silenced.extend((!was_answered.into_inner()).then_some(index));
+        let was_answered = was_answered.into_inner();
+        silenced.extend((!was_answered).then_some(index));
+        *refusals += u32::from(was_answered);
+        let wasted = watch.sending_since.map(|since| since.elapsed());
+        let wasted = wasted
+            .filter(|&time| was_answered && time < REFUSAL_TIME_MAX && *refusals > FREE_REFUSALS);
+        let least_pause = REFUSAL_PAUSE_MAX.min(wasted.unwrap_or_default() * PAUSE_PER_REFUSAL);
         let has_remedy = match error {
             // Finding a better node is no failure, so the first few moves are free.
             _ if watch.moves > moves_before && watch.moves <= HEAD_START_DOUBLINGS_MAX => true,
             Error::Unreachable(problem) => {
                 self.abandon(index).await;
-                return Err(unreachable(problem));
+                return Err(FailedAttempt { least_pause, ..unreachable(problem) });
             }
             Error::Api(ApiError { code: ErrorCode::Unauthenticated, .. }) => {
                 self.connections.renew(generation)
             }
             _ => false,
         };
-        Err(FailedAttempt { error, has_remedy })
+        Err(FailedAttempt { error, has_remedy, least_pause })
     }
 
     /// Returns once a node has said that it is ready. The next request then goes there with no race.
@@ -215,7 +241,11 @@ impl Client {
     fn unreachable(&self, generation: u64, problem: String) -> FailedAttempt {
         // Only the file may know yet of the nodes' new authority, or of their new addresses.
         self.connections.renew(generation);
-        FailedAttempt { error: Error::Unreachable(problem), has_remedy: false }
+        FailedAttempt {
+            error: Error::Unreachable(problem),
+            has_remedy: false,
+            least_pause: Duration::ZERO,
+        }
     }
 
     pub(crate) fn retry_timeout(&self) -> Duration {
@@ -243,7 +273,7 @@ impl Client {
                 biased;
                 Some(winner) = OptionFuture::from(watch.race.as_mut()) => {
                     (watch.race, watch.waited, since) = (None, Duration::ZERO, Instant::now());
-                    if let Ok(Ok(winner)) = winner && winner != index {
+                    if let Ok(Ok(winner)) = winner && watch.leaves_node(winner != index) {
                         if !watch.is_stream && let Some(outcome) = call.as_mut().now_or_never() {
                             return outcome;
                         }
@@ -334,7 +364,16 @@ impl Watch {
 
     /// For a new connection, to which the last race says nothing.
     pub(crate) fn begin_anew(&mut self) {
-        (self.waited, self.race) = (Duration::ZERO, None);
+        (self.waited, self.race, self.losing_since) = (Duration::ZERO, None, None);
+    }
+
+    fn leaves_node(&mut self, has_lost_race: bool) -> bool {
+        let now = Instant::now();
+        self.losing_since = has_lost_race.then(|| self.losing_since.unwrap_or(now));
+        self.losing_since.is_some_and(|since| {
+            let invested = since - self.sending_since.unwrap_or(since);
+            now - since >= invested.min(LOSING_STREAK_MAX)
+        })
     }
 }
 
@@ -358,9 +397,9 @@ impl Policy<FailedAttempt> for RetryPolicy {
         }
         let pause = self.backoff.pause();
         match failed.error {
-            Error::Unreachable(_) if Instant::now() + pause < self.deadline => {
-                OnError::RetryAfter(pause)
-            }
+            Error::Unreachable(_) if Instant::now() + pause < self.deadline => OnError::RetryAfter(
+                pause.max(failed.least_pause).min(self.deadline - Instant::now()),
+            ),
             _ => OnError::Fail,
         }
     }
@@ -423,6 +462,11 @@ async fn check_readiness(request: RequestBuilder) -> Result<(), String> {
     }
 }
 
+fn has_large_body(request: &RequestBuilder) -> bool {
+    let bytes = || Some(request.try_clone()?.build().ok()?.body()?.as_bytes()?.len());
+    bytes() > Some(LARGE_BODY_BYTES)
+}
+
 fn last_error<E>(failure: Failure<E>) -> E {
     match failure {
         Failure::Error(error) => error,
@@ -457,4 +501,22 @@ async fn attempt<T, F: Future<Output = reqwest::Result<T>>>(
 pub(crate) fn describe(error: reqwest::Error) -> String {
     let chain = std::iter::successors(Some(&error as &dyn std::error::Error), |link| link.source());
     chain.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_is_half_sent_leaves_only_a_node_that_keeps_losing() {
+        let mut watch = Watch { sending_since: Some(Instant::now()), ..Watch::default() };
+        for (has_lost_race, leaves) in [(true, false), (false, false), (true, false), (true, true)]
+        {
+            sleep(LOSING_STREAK_MAX).await;
+            assert_eq!(watch.leaves_node(has_lost_race), leaves);
+        }
+        assert!(Watch::default().leaves_node(true));
+    }
 }

@@ -133,11 +133,14 @@ impl Client {
     /// Until the store is dropped, the cluster is told that the recorder is alive.
     pub async fn streamed_upload(&self, request: &NewUpload) -> Result<Destination, Error> {
         let patient = self.for_upload().await?;
-        Ok(patient.resume_upload(patient.begin_upload(request).await?.id))
+        // With no key, a try that got no answer would leave an open upload of its own.
+        let key = request.key.clone().or_else(|| Some(format!("{:032x}", rand::random::<u128>())));
+        let upload = patient.begin_upload(&NewUpload { key, ..request.clone() }).await?;
+        Ok(patient.resume_upload(upload.id))
     }
 
     /// A more patient client. A node must be found first, so that a wrong address shows as soon as ever.
-    async fn for_upload(&self) -> Result<Client, Error> {
+    pub async fn for_upload(&self) -> Result<Client, Error> {
         self.find_node().await?;
         let patience = self.retry_timeout().saturating_mul(UPLOAD_RETRY_FACTOR);
         Ok(self.clone().with_retry_timeout(patience))
