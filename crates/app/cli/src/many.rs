@@ -16,7 +16,7 @@ use crate::{
     exit::bad_input,
     finding::Home,
     pulse::{self, PULSE_NAME},
-    recording_folder::has_save,
+    recording_folder::{self, has_save, with_later_parts},
     values,
 };
 
@@ -52,7 +52,7 @@ impl Labels {
 impl Run {
     pub(crate) fn name(&self) -> String {
         match self {
-            Run::Folder(path) => path.file_name().unwrap_or_default().to_string_lossy().into(),
+            Run::Folder(path) => recording_folder::name(path),
             Run::OnCluster(_, name, _) => name.name.clone(),
         }
     }
@@ -145,10 +145,10 @@ pub(crate) fn folders(pattern: &Path) -> anyhow::Result<Vec<PathBuf>> {
     for entry in entries.map_err(bad_input)? {
         let entry = entry?;
         // A folder that cannot be entered may be a recording, and the user must hear of it.
-        let path = entry.path();
-        let may_be_recording = path.is_dir() && (has_save(&path) || path.join(PULSE_NAME).exists());
-        if fits_pattern(&wanted, &entry.file_name().to_string_lossy()) && may_be_recording {
-            found.push(path);
+        let may_be_recording =
+            |path: &PathBuf| path.is_dir() && (has_save(path) || path.join(PULSE_NAME).exists());
+        if fits_pattern(&wanted, &entry.file_name().to_string_lossy()) {
+            found.extend(with_later_parts(entry.path()).filter(may_be_recording));
         }
     }
     found.sort();

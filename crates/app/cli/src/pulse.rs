@@ -15,6 +15,10 @@ use std::{
 use contrail_api::{Lifetime, unix_nanoseconds};
 use contrail_machine::InstructionCount;
 use contrail_recording::{Ending, LatestEvent, Recording, may_have_writer};
+use rustix::{
+    fs::{AtFlags, CWD, StatxFlags, statx},
+    time::{ClockId, clock_gettime},
+};
 
 use crate::recording_folder::has_save;
 
@@ -33,6 +37,8 @@ pub(crate) struct Pulse {
 struct Beat {
     /// Of the file. A copy of the folder stops beating though its run goes on.
     inode: u64,
+    /// Its file system's [`mount`], while it was written.
+    mount: u64,
     began: u64,
     time: u64,
     latest_event: u64,
@@ -44,7 +50,8 @@ impl Pulse {
         let (path, (stop, stopped)) = (folder.join(PULSE_NAME), mpsc::channel());
         if let Ok(file) = File::create_new(&path) {
             std::thread::spawn(move || {
-                if keep_beating(&file, &latest_event, &stopped).is_err() {
+                if keep_beating(&file, mount(&path).unwrap_or(0), &latest_event, &stopped).is_err()
+                {
                     _ = fs::remove_file(path);
                 }
             });
@@ -75,20 +82,51 @@ pub(crate) fn lifetime(folder: &Path, length: InstructionCount) -> Lifetime {
         return Lifetime::default();
     };
     let is_over = has_gone && beat.inode == metadata.ino();
+    // A disk that has failed, or lost its power, lacks the last beats.
+    let over_by = match mount(&path) == Some(beat.mount) && takes_writes(&path) {
+        true => Some(beat.time.saturating_add(LAST_BEAT_NANOSECONDS)),
+        false => Some(boot_time()).filter(|&time| time > beat.time),
+    };
     Lifetime {
         began: Some(beat.began),
         idle_until: (beat.latest_event < length.0).then_some(beat.time),
-        over_by: is_over.then_some(beat.time.saturating_add(LAST_BEAT_NANOSECONDS)),
+        over_by: over_by.filter(|_| is_over),
         replaced_at: None,
     }
 }
 
-fn keep_beating(file: &File, events: &LatestEvent, stopped: &mpsc::Receiver<()>) -> io::Result<()> {
+/// Differs after each reboot, and each time that the file system is mounted. Before Linux 6.8, a mount
+/// may get the number of an earlier one.
+fn mount(path: &Path) -> Option<u64> {
+    const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    let status = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID | UNIQUE_MOUNT_ID).ok()?;
+    let hash = blake3::hash(&[boot, status.stx_mnt_id.to_le_bytes().into()].concat());
+    hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes)
+}
+
+/// Of the file's disk, as far as this user can tell.
+fn takes_writes(path: &Path) -> bool {
+    let refusal = File::options().write(true).open(path).err();
+    refusal.is_none_or(|error| error.kind() == io::ErrorKind::PermissionDenied)
+}
+
+fn boot_time() -> u64 {
+    let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+    unix_nanoseconds().saturating_sub(uptime.as_nanos() as u64)
+}
+
+fn keep_beating(
+    file: &File,
+    mount: u64,
+    events: &LatestEvent,
+    stopped: &mpsc::Receiver<()>,
+) -> io::Result<()> {
     let (inode, began) = (file.metadata()?.ino(), unix_nanoseconds());
     loop {
         // The time comes first, so that every earlier event is counted.
         let (time, latest_event) = (unix_nanoseconds(), events.instruction().0);
-        file.write_all_at(&Beat { inode, began, time, latest_event }.to_bytes(), 0)?;
+        file.write_all_at(&Beat { inode, mount, began, time, latest_event }.to_bytes(), 0)?;
         if stopped.recv_timeout(PERIOD) != Err(RecvTimeoutError::Timeout) {
             return Ok(());
         }
@@ -98,15 +136,37 @@ fn keep_beating(file: &File, events: &LatestEvent, stopped: &mpsc::Receiver<()>)
 impl Beat {
     /// It is rewritten in place, which needs no room on the disk. The hash shows a torn read.
     fn to_bytes(&self) -> Vec<u8> {
-        let fields = [self.inode, self.began, self.time, self.latest_event].map(u64::to_le_bytes);
+        let fields = [self.inode, self.mount, self.began, self.time, self.latest_event]
+            .map(u64::to_le_bytes);
         [fields.as_flattened(), blake3::hash(fields.as_flattened()).as_bytes()].concat()
     }
 
     fn read(path: &Path) -> Option<Beat> {
-        let mut words = [[0; size_of::<u64>()]; 8];
+        let mut words = [[0; size_of::<u64>()]; 9];
         File::open(path).ok()?.read_exact_at(words.as_flattened_mut(), 0).ok()?;
-        let [inode, began, time, latest_event, ..] = words.map(u64::from_le_bytes);
-        Some(Beat { inode, began, time, latest_event })
+        let [inode, mount, began, time, latest_event, ..] = words.map(u64::from_le_bytes);
+        Some(Beat { inode, mount, began, time, latest_event })
             .filter(|it| it.to_bytes() == words.as_flattened())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_beat_tells_of_its_services_end_only_while_its_disk_has_stayed_mounted() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, time) = (folder.path().join(PULSE_NAME), unix_nanoseconds());
+        let inode = File::create(&path).unwrap().metadata().unwrap().ino();
+        let over_by = |mount, time| {
+            let beat = Beat { inode, mount, began: 0, time, latest_event: 0 };
+            fs::write(&path, beat.to_bytes()).unwrap();
+            lifetime(folder.path(), InstructionCount(0)).over_by
+        };
+        let own = mount(&path).unwrap();
+        assert_eq!(over_by(own, time), Some(time + LAST_BEAT_NANOSECONDS));
+        assert_eq!(over_by(!own, time), None);
+        assert!(over_by(!own, 1) > Some(1 + LAST_BEAT_NANOSECONDS), "no service outlives a reboot");
     }
 }

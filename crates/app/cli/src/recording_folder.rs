@@ -15,6 +15,8 @@ use object_store::ObjectStore;
 use crate::{exit::bad_input, files::NewFolders, pulse::PULSE_NAME};
 
 const CHUNKS_NAME: &str = "chunks";
+/// With a number, it names the folder of a service's later recording, within that of its first.
+pub(crate) const PART_PREFIX: &str = "part-";
 const SAVE_NAMES: [&str; 2] = [INTERIM_NAME, MANIFEST_NAME];
 
 /// No other command writes to the folder while this lives. If the folder has no manifest when this
@@ -66,6 +68,27 @@ impl Drop for RecordingFolder {
 /// Whether `path` has a recording, or what an interrupted command has left of one.
 pub(crate) fn has_recording(path: &Path) -> bool {
     path.is_dir() && SAVE_NAMES.iter().chain([&CHUNKS_NAME]).any(|name| exists(&path.join(name)))
+}
+
+/// The folder of the service's first recording, if this is that of a later one.
+pub(crate) fn first_part(path: &Path) -> Option<&Path> {
+    let is_later = path.file_name()?.to_string_lossy().starts_with(PART_PREFIX);
+    path.parent().filter(|first| is_later && has_recording(first))
+}
+
+/// What answers call the folder's recording.
+pub(crate) fn name(path: &Path) -> String {
+    let own = path.file_name().unwrap_or_default().to_string_lossy();
+    match first_part(path) {
+        Some(first) => format!("{}/{own}", name(first)),
+        None => own.into(),
+    }
+}
+
+pub(crate) fn with_later_parts(first: PathBuf) -> impl Iterator<Item = PathBuf> {
+    let entries = first.read_dir().into_iter().flatten().flatten();
+    let parts = entries.filter(|it| it.file_name().to_string_lossy().starts_with(PART_PREFIX));
+    std::iter::once(first).chain(parts.map(|part| part.path()))
 }
 
 /// True unless it is known to have none.

@@ -162,26 +162,32 @@ impl Sender {
     /// Sends a leftover, and removes it. Gives `None` if its recorder had saved nothing.
     pub async fn send_all(mut self) -> Result<Option<SavedRecording>, Error> {
         let has_gone = self.spool.is_original().unwrap_or(self.standing == Standing::Found);
-        let end = Idleness { over_by: Some(Big(unix_nanoseconds())), ..Idleness::default() };
+        let end = unix_nanoseconds();
         let save = self.spool.ledger().take_in_hand();
         let saved = match save {
             Some(save) => Some(self.send_or_mend(save, PartKind::Last).await?),
             None => None,
         };
-        if has_gone
-            && self.address.upload.is_some()
-            && saved.as_ref().is_none_or(|it| it.is_unfinished())
-        {
-            self.report_end(end).await?;
+        if has_gone {
+            self.report_end(saved.as_ref(), end).await?;
         }
         self.spool.remove();
         Ok(saved)
     }
 
-    /// Without this, flows and searches could not tell a run that was killed from one that is cut off.
-    async fn report_end(&mut self, end: Idleness) -> Result<(), Error> {
-        if let (client, Some(upload)) = self.log_in().await? {
-            client.resume_upload(upload).report(end).await?;
+    /// Without this, flows and searches could not tell a run that was cut short from one that is cut off.
+    async fn report_end(&mut self, saved: Option<&SavedRecording>, time: u64) -> Result<(), Error> {
+        if self.address.upload.is_some()
+            && saved.is_none_or(SavedRecording::is_unfinished)
+            && let (client, Some(upload)) = self.log_in().await?
+        {
+            // The clock may have been set back since.
+            let last_event = saved.and_then(|saved| saved.last_time).map_or(0, |time| time.0);
+            let over_by = Some(Big(time.max(last_event.saturating_add(1))));
+            client
+                .resume_upload(upload)
+                .report(Idleness { over_by, ..Idleness::default() })
+                .await?;
         }
         Ok(())
     }
@@ -196,13 +202,15 @@ impl Sender {
         mut report: impl FnMut(Report<'_>),
     ) -> Result<Option<SavedRecording>, Error> {
         let (mut last, mut pause, mut refused_since) = (None, None, None);
+        let mut closed_at = None;
         loop {
             let (save, is_closed) = {
                 let mut ledger = self.spool.ledger();
                 (ledger.take_in_hand(), ledger.stage == Stage::Closed)
             };
-            let error = match save {
-                Some(save) => {
+            closed_at = closed_at.or(is_closed.then(unix_nanoseconds));
+            let error = match (save, closed_at) {
+                (Some(save), _) => {
                     let save = self.step_towards(&save).filter(|_| !is_closed).unwrap_or(save);
                     let kind = if is_closed { PartKind::Last } else { PartKind::Length };
                     match self.send_or_mend(save.clone(), kind).await {
@@ -220,8 +228,16 @@ impl Sender {
                         outcome => outcome.err(),
                     }
                 }
-                None if is_closed => return last.transpose().inspect(|_| self.spool.remove()),
-                None => self.idle(pause.is_some()).await.err(),
+                (None, Some(end)) => {
+                    let saved = last.take().transpose()?;
+                    let Err(error) = self.report_end(saved.as_ref(), end).await else {
+                        self.spool.remove();
+                        return Ok(saved);
+                    };
+                    last = saved.map(Ok);
+                    Some(error)
+                }
+                (None, None) => self.idle(pause.is_some()).await.err(),
             };
             self.pass_on_retention();
             let Some(error) = error else {
@@ -440,10 +456,11 @@ impl Sender {
         if started_unix_milliseconds != self.address.started_unix_milliseconds {
             self.set_address(Address { started_unix_milliseconds, ..self.address.clone() });
         }
-        let mut client = Client::new(&self.login.settings)?;
-        if self.standing == Standing::Own {
-            client = client.with_retry_timeout(OUTAGE_TIME);
-        }
+        let client = Client::new(&self.login.settings)?;
+        let client = match self.standing {
+            Standing::Own => client.with_retry_timeout(OUTAGE_TIME),
+            Standing::Named | Standing::Found => client.for_upload().await?,
+        };
         let (cluster, token_hash) = (self.login.cluster(), self.login.token_hash());
         let user = client.session().await?.user;
         match self.address.user.clone() {

@@ -72,7 +72,7 @@ pub enum Notice<'a> {
     NotSaved(&'a Error),
     /// The disk or the manifest is full, or a write has failed. The rest of the run is not in this recording.
     EndedEarly(&'a Error),
-    /// The store gets no further write, though the service goes on.
+    /// The store gets no further write, and the service is now recorded in another.
     Closed,
 }
 

@@ -26,7 +26,7 @@ use crate::{
     preparation::{Preparation, Preparations},
     progress::{self, say_later},
     pulse::Pulse,
-    recording_folder::RecordingFolder,
+    recording_folder::{PART_PREFIX, RecordingFolder},
     signals::Signals,
     spooling::{Leftovers, SpoolRoot, Spooling, mention_length},
     values,
@@ -216,7 +216,7 @@ impl Run<'_> {
             if earlier == 0 {
                 return self.prepare_folder(path.into());
             }
-            let part = path.join(format!("part-{}", earlier + 1));
+            let part = path.join(format!("{PART_PREFIX}{}", earlier + 1));
             mention_sequel(format!("into {}", part.display()));
             self.prepare_folder(part)
         });

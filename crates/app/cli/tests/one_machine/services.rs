@@ -448,7 +448,9 @@ fn a_service_is_recorded_again_once_its_disk_has_room() {
         recorder.signal(Signal::TERM);
         assert_ne!(recorder.status(), Some(0));
         folder.ok(&format!("contrail replay {place}"));
-        let found = folder.ok(&format!("contrail events {place} --outputs --contains 'once more'"));
+        let pattern = place.replace("/part-2", "*");
+        let search = format!("contrail events './{pattern}' --outputs --contains 'once more'");
+        let found = String::from_utf8(folder.run(&search).stdout).unwrap();
         assert!(found.contains("once more"), "{found}");
     }
 }

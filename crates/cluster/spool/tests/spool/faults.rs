@@ -308,3 +308,12 @@ fn a_copy_of_a_spool_does_not_say_that_its_recorder_has_gone() {
     site.send_leftover().unwrap();
     assert!(site.cluster.store().is_over);
 }
+
+#[test]
+fn a_recorder_says_when_a_run_that_it_has_cut_short_was_over() {
+    let site = Site::new();
+    let (sender, store) = (site.follow(), site.spool().store());
+    Script::of([Message(9), Signal]).record(store, &rare_checkpoints(), saving(false)).unwrap();
+    site.finish(sender).unwrap().unwrap();
+    assert!(site.cluster.store().is_over);
+}

@@ -77,18 +77,24 @@ impl Recorder<'_> {
             };
             let saved = self.save_last();
             first_stop = first_stop.and(stop.clone().map_or(saved, Err));
-            closings.push(self.close_recording()?);
+            let writer = self.world.uploader.writer().clone();
+            let closing = self.close_recording()?;
             let mut can_begin = || {
-                closings.iter().all(Closing::is_finished)
-                    && sequels.as_mut().is_some_and(|sequels| sequels.has_room())
+                closing.is_finished() && sequels.as_mut().is_some_and(|sequels| sequels.has_room())
             };
             if let Some(reason) = stop
                 && !self.run_unrecorded_until(&mut can_begin)
             {
                 // The service's port must not wait for the disk.
                 _ = self.world.calls.traffic.finish();
+                closings.push(closing);
                 break Err(reason);
             }
+            closings.push(on_own_thread(move || {
+                let outcome = closing.join().expect("it does not panic");
+                writer.tell(Notice::Closed);
+                outcome
+            })?);
             let (store, saving) = sequels.as_mut().expect("only they bring reviews").begin();
             self.begin_sequel(store, saving)?;
         };
@@ -103,15 +109,12 @@ impl Recorder<'_> {
     }
 
     fn close_recording(&mut self) -> Result<Closing, Error> {
-        let writer = self.world.uploader.writer().clone();
-        let (mut committer, uploader) = self.switch_to(Uploader::discarding(&writer.storage))?;
-        let close = move || {
-            let outcome = committer.close();
-            drop(uploader);
-            writer.tell(Notice::Closed);
-            outcome.map(drop)
-        };
-        Builder::new().name("closing".into()).spawn(close).map_err(Error::host)
+        let discarding = Uploader::discarding(&self.world.uploader.writer().storage);
+        let (mut committer, uploader) = self.switch_to(discarding)?;
+        on_own_thread(move || {
+            let _for_the_last_draft = uploader;
+            committer.close().map(drop)
+        })
     }
 
     fn switch_to(&mut self, uploader: Uploader) -> Result<(Committer, Uploader), Error> {
@@ -180,4 +183,10 @@ impl Recorder<'_> {
         self.schedule.taken(self.saved, self.checkpoints.count());
         Ok(())
     }
+}
+
+fn on_own_thread(
+    work: impl FnOnce() -> Result<(), Error> + Send + 'static,
+) -> Result<Closing, Error> {
+    Builder::new().name("closing".into()).spawn(work).map_err(Error::host)
 }
