@@ -10,6 +10,8 @@
 
 **Cost.** Up to 64 MiB of reads for each length, which is 2 MB/s for each busy run.
 
-**Not mended.** In a larger run the rot is found only in its turn: within 13 hours for 100 GB. No fix is possible there. Only a read shows rot, and to read all of such a run every 30 s would take 3 GB/s, and more as it grows.
+**Second fix.** Lengths were acknowledged even over rot that a query or a download had already met. A node that reads a wrong chunk of a growing run now leaves a notice beside it, and the next length hashes that chunk first.
 
-**Test.** `a_chunk_that_rots_with_no_write_stops_the_acknowledgements`. What is left: `rot_in_a_large_run_stops_the_very_next_acknowledgement`.
+**Not mended.** In a larger run, rot that nobody has read is found only in its turn: within 13 hours for 100 GB. No fix is possible there. Only a read shows rot, and to read all of such a run every 30 s would take 3 GB/s, and more as it grows.
+
+**Test.** `a_chunk_that_rots_with_no_write_stops_the_acknowledgements`. `rot_that_a_reader_has_met_stops_the_next_acknowledgement`. What is left: `rot_in_a_large_run_stops_the_very_next_acknowledgement`.

@@ -3,9 +3,9 @@
 //! A fresh length is entered like any other, but nothing is promised of it, and every later length has
 //! all of its events. So each save drops an old one, and the catalog does not grow. One that a request
 //! has named is *asked about*, and stays far longer. One that a follower replays, or from which a saved answer is computed on demand,
-//! is pinned. No clock is involved.
+//! is pinned. So is one from which a stored answer could be repaired, but only while there is room. No clock is involved.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 
 use contrail_etcd::{Compare, CompareOp, KeyValue, TxnOp};
@@ -18,10 +18,15 @@ use crate::{ATTEMPTS_MAX, Catalog, Error, UploadId};
 /// About two minutes of them, in which whoever was shown an ID can ask about it.
 pub const FRESH_LENGTHS_MAX: usize = 32;
 /// A dashboard may ask about every one, and each may have 40 MiB of its own.
-const ASKED_LENGTHS_MAX: usize = 512;
+pub(crate) const ASKED_LENGTHS_MAX: usize = 512;
 /// Even a hold must not let readers fill a run's quota of lengths, and so stop its saves.
 const HELD_ASKED_LENGTHS_MAX: usize = 16_384;
-/// `RECORDING/HOLDER`: nothing. These lie outside the catalog, so that backups have them.
+/// From this used ratio of the store on, no length stays for a repair alone. It would soon push graphs out.
+const REPAIRS_USED_RATIO_MAX: f64 = 0.65;
+/// Nor may those fill a run's quota. By default no more queries are kept.
+const REPAIR_LENGTHS_MAX: usize = 20_000;
+const FOR_REPAIR: &str = "for repair";
+/// `RECORDING/HOLDER`: nothing, or [`FOR_REPAIR`]. These lie outside the catalog, so that backups have them.
 const FRESH_PINS: &str = "/contrail/fresh-pins/";
 
 impl Catalog {
@@ -29,6 +34,11 @@ impl Catalog {
     /// it puts off no deletion and no expiry.
     pub fn fresh_pin_key(id: RecordingId, holder: impl Display) -> String {
         format!("{FRESH_PINS}{id}/{holder}")
+    }
+
+    /// The same for a holder that needs the length only if the store damages its answer.
+    pub fn pin_for_repair(id: RecordingId, holder: impl Display) -> TxnOp {
+        TxnOp::put(Catalog::fresh_pin_key(id, holder), FOR_REPAIR, None)
     }
 
     /// Keeps a fresh length of `folder` for longer. It does nothing to any other length.
@@ -62,7 +72,7 @@ impl Catalog {
 
     /// Drops the fresh lengths that nobody has asked about, all but the newest `spared`.
     pub(crate) async fn drop_unasked(&self, name: UploadId, spared: usize) -> Result<(), Error> {
-        self.drop_oldest(name, self.etcd.list(&fresh_key(name)).await?, spared).await
+        self.drop_fresh(name, all_but_newest(self.etcd.list(&fresh_key(name)).await?, spared)).await
     }
 
     /// The cleaner's part, for a saved folder.
@@ -74,8 +84,39 @@ impl Catalog {
         // A run that has ended makes no more saves to push its last ones out.
         let is_over = !folder.can_grow() && folder.past.was_seen_ended;
         self.drop_unasked(name, if is_over { 0 } else { FRESH_LENGTHS_MAX }).await?;
-        let spared = if folder.label.is_held { HELD_ASKED_LENGTHS_MAX } else { ASKED_LENGTHS_MAX };
-        self.drop_oldest(name, self.etcd.list(&asked_key(name)).await?, spared).await
+        let spared =
+            if folder.label.is_held { HELD_ASKED_LENGTHS_MAX } else { self.asked_lengths_max };
+        let asked = self.etcd.list(&asked_key(name)).await?;
+        let has_room = self.space().await.is_none_or(|it| it.used_ratio < REPAIRS_USED_RATIO_MAX);
+        let excess =
+            if has_room { asked.len().saturating_sub(REPAIR_LENGTHS_MAX) } else { asked.len() };
+        let needless = self.unpinned_among(all_but_newest(asked, spared), excess).await?;
+        self.drop_fresh(name, needless).await
+    }
+
+    /// The first `excess` lose their pins for repairs.
+    async fn unpinned_among(
+        &self,
+        keys: Vec<KeyValue>,
+        excess: usize,
+    ) -> Result<Vec<KeyValue>, Error> {
+        if keys.is_empty() {
+            return Ok(keys);
+        }
+        let (mut pins, mut unpinned) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        for pin in self.etcd.list(FRESH_PINS).await? {
+            let id =
+                || pin.key_str().ok()?.strip_prefix(FRESH_PINS)?.split('/').next()?.parse().ok();
+            pins.entry(id()).or_default().push(pin);
+        }
+        for (place, key) in keys.into_iter().enumerate() {
+            let pins = pins.remove(&recording_in(&key)).unwrap_or_default();
+            if pins.iter().all(|pin| place < excess && pin.value() == FOR_REPAIR.as_bytes()) {
+                self.delete_keys(&pins).await?;
+                unpinned.push(key);
+            }
+        }
+        Ok(unpinned)
     }
 
     /// An etcd that went back may list fresh lengths that have been dropped. `stored` has most of the rest.
@@ -90,20 +131,13 @@ impl Catalog {
             if let Some(id) = recording_in(&key).filter(|id| !stored.contains(id))
                 && self.head(&name.length(id)).await?.is_none()
             {
-                self.drop_oldest(name, vec![key], 0).await?;
+                self.drop_fresh(name, vec![key]).await?;
             }
         }
         Ok(())
     }
 
-    async fn drop_oldest(
-        &self,
-        name: UploadId,
-        mut keys: Vec<KeyValue>,
-        spared: usize,
-    ) -> Result<(), Error> {
-        keys.sort_by_key(KeyValue::mod_revision);
-        keys.truncate(keys.len().saturating_sub(spared));
+    async fn drop_fresh(&self, name: UploadId, keys: Vec<KeyValue>) -> Result<(), Error> {
         for key in keys {
             let Some(id) = recording_in(&key) else { continue };
             let Some(folder) = self.folder(name).await? else { return Ok(()) };
@@ -126,6 +160,12 @@ impl Catalog {
         }
         Ok(())
     }
+}
+
+fn all_but_newest(mut keys: Vec<KeyValue>, spared: usize) -> Vec<KeyValue> {
+    keys.sort_by_key(KeyValue::mod_revision);
+    keys.truncate(keys.len().saturating_sub(spared));
+    keys
 }
 
 pub(crate) fn enter_as_fresh(folder: UploadId, id: RecordingId) -> TxnOp {

@@ -13,10 +13,11 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use tokio::task::spawn_blocking;
 
+use crate::expired_ids;
 use crate::layout::has_stamped_tail;
 use crate::state::{
-    Folder, Seen, Stage, asked_key, encode, expired_key, fresh_key, growth_key, kept_key,
-    length_key, present, put, recording_in, unpinned,
+    Folder, Seen, Stage, asked_key, encode, fresh_key, growth_key, kept_key, length_key, present,
+    put, recording_in, unpinned,
 };
 use crate::tails::Relation;
 use crate::turns::Turn;
@@ -346,9 +347,11 @@ impl Catalog {
             }
             if is_done {
                 let prefix = || Some(DeleteOptions::new().with_prefix());
-                let keys = [fresh_key(folder), asked_key(folder), expired_key(folder)];
+                let keys = [fresh_key(folder), asked_key(folder)]
+                    .into_iter()
+                    .chain(expired_ids::keys(folder));
                 return self
-                    .change([], keys.map(|key| TxnOp::delete(key, prefix())))
+                    .change([], Vec::from_iter(keys.map(|key| TxnOp::delete(key, prefix()))))
                     .await
                     .map(drop);
             }

@@ -6,6 +6,7 @@
 //! recordings/UPLOAD/growing/COUNT-RECORDING  the newest manifest of a run that has not ended
 //! recordings/UPLOAD/lengths/RECORDING        how to make an earlier manifest from a later one
 //! recordings/UPLOAD/checked                  how far a growing run's chunks have been read back
+//! recordings/UPLOAD/chunks/HASH.doubted      notice that a reader has got other bytes
 //! recordings/UPLOAD/has-tails                notice that some chunks belong to an earlier length alone
 //! recordings/UPLOAD/tails/chunks/HASH        a copy of one of those, if an earlier release made it
 //! recordings/UPLOAD/tails/RECORDING          which of them that length has
@@ -41,6 +42,7 @@ pub(crate) const TOMBSTONES: &str = "deleted";
 /// Version 0.1.0 kept notes of the requests that it had served here. The cleaner removes them.
 pub(crate) const RETIRED: [&str; 2] = ["served", "deleters"];
 pub(crate) const LABELS: &str = "labels";
+pub(crate) const DOUBT_SUFFIX: &str = ".doubted";
 pub(crate) const MARKS: &str = "marks";
 pub(crate) const REVOCATIONS: &str = "revocations";
 /// It sorts before a single dash and an ID.

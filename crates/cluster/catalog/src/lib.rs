@@ -54,6 +54,7 @@ mod deleting;
 mod derived;
 mod emptying;
 mod error;
+mod expired_ids;
 mod fresh;
 mod growing;
 mod identities;
@@ -140,10 +141,11 @@ pub struct Catalog {
     uploads_max: Option<u64>,
     space: Arc<SpaceTracker>,
     all_folders: Arc<SharedRead<AllFolders>>,
-    expired_ids: Arc<SharedRead<Result<Arc<[u8]>, contrail_etcd::Error>>>,
+    expired_ids: Arc<expired_ids::Reads>,
     chunk_names: ChunkNames,
     check_step: Duration,
     reread_bytes: u64,
+    asked_lengths_max: usize,
     trust: Arc<Trust>,
     damage_searches: Arc<SharedRead<()>>,
     turns: ManifestTurns,
@@ -201,10 +203,11 @@ impl Catalog {
             uploads_max: None,
             space,
             all_folders: Arc::new(SharedRead::new()),
-            expired_ids: Arc::new(SharedRead::new()),
+            expired_ids: Arc::new(std::array::from_fn(|_| SharedRead::new())),
             chunk_names,
             check_step,
             reread_bytes: 0,
+            asked_lengths_max: fresh::ASKED_LENGTHS_MAX,
             trust: Arc::new(Trust::new()),
             damage_searches: Arc::new(SharedRead::new()),
             turns: ManifestTurns::new(),
@@ -234,6 +237,11 @@ impl Catalog {
     /// that may give back other bytes than it took.
     pub fn with_reread_bytes(self, reread_bytes: u64) -> Catalog {
         Catalog { reread_bytes, ..self }
+    }
+
+    /// Sets how many of a run's fresh lengths stay merely because a request has named them.
+    pub fn with_asked_lengths_max(self, asked_lengths_max: usize) -> Catalog {
+        Catalog { asked_lengths_max, ..self }
     }
 
     /// Every claim with its newest length, the oldest first.

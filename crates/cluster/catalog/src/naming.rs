@@ -9,10 +9,10 @@ use crate::state::{Folder, Seen, absent, name_key, number_after, put, unix_milli
 use crate::uploading::Contents;
 use crate::{Catalog, Entry, Error, Label, UploadId};
 
-const CLOCK_ERROR_MILLISECONDS_MAX: u64 = 20_000;
+pub(crate) const CLOCK_ERROR_MILLISECONDS_MAX: u64 = 20_000;
 /// In 2001. An earlier event's time was made up, and does not say when its run was.
 const REAL_TIME_MILLISECONDS_MIN: u64 = 1_000_000_000_000;
-const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
+pub(crate) const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
 
 /// The part of the transaction that saves a new claim which gives the claim its name.
 pub(crate) struct Naming {

@@ -120,6 +120,11 @@ impl Catalog {
                 Some(bytes) if ChunkHash::of(&bytes) == hash => {
                     return Ok(Found::Sound(folder, bytes));
                 }
+                Some(bytes) if !is_manifest => {
+                    // Otherwise the chunk has its turn later.
+                    _ = self.doubt_chunk(folder, hash).await;
+                    damaged = Some(bytes);
+                }
                 found => damaged = found.or(damaged),
             }
             tried.push(folder);

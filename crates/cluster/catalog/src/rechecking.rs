@@ -5,16 +5,17 @@
 //! folder notes up to which write that has been done.
 //!
 //! Bytes can also rot with no write. Unless the store guards against that, each length has a bounded share
-//! of the earlier chunks hashed again, in turn.
+//! of the earlier chunks hashed again, in turn. A reader that finds rot sooner leaves a notice, which counts as a write.
 
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use contrail_recording::ChunkHash;
 use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 
+use crate::layout::DOUBT_SUFFIX;
 use crate::state::encode;
 use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId};
@@ -102,6 +103,15 @@ impl Catalog {
         }
     }
 
+    /// Has the next length of the folder's run hash the chunk again.
+    pub(crate) async fn doubt_chunk(&self, folder: UploadId, hash: ChunkHash) -> Result<(), Error> {
+        if self.folder(folder).await?.is_some_and(|it| it.value.can_grow()) {
+            let notice = format!("{}{DOUBT_SUFFIX}", folder.chunk(hash));
+            self.store.put(&notice.into(), PutPayload::new()).await?;
+        }
+        Ok(())
+    }
+
     async fn reread(
         &self,
         folder: UploadId,
@@ -140,12 +150,13 @@ impl Catalog {
         let mut is_listed = vec![false; contents.chunks.len()];
         let mut objects = self.store.list(Some(&folder.chunks()));
         while let Some(object) = objects.try_next().await? {
-            let hash = object.location.filename().and_then(|name| name.parse::<ChunkHash>().ok());
-            let Some(hash) = hash else { continue };
+            let name = object.location.filename().unwrap_or_default();
+            let doubted = name.strip_suffix(DOUBT_SUFFIX);
+            let Ok(hash) = doubted.unwrap_or(name).parse::<ChunkHash>() else { continue };
             damaged.extend(checked.damaged.get(&hash.0));
             let write = Write::at(object.last_modified.into(), hash);
             if let Some(place) = contents.chunks.place_of_hash(hash) {
-                is_listed[place] = true;
+                is_listed[place] |= doubted.is_none();
                 named_count += usize::from(write > checked_through);
             }
             if write > checked_through {

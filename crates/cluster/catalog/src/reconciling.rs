@@ -5,7 +5,7 @@
 //! removes any part of a recording.
 
 use crate::quota::Room;
-use crate::state::{Folder, Seen, Stage};
+use crate::state::{FirstLabel, Folder, Seen, Stage};
 use crate::uploading::Contents;
 use crate::verdicts::Extent;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
@@ -101,11 +101,13 @@ impl Catalog {
     pub(crate) async fn register_stray(&self, name: UploadId) -> Result<(), Error> {
         let label = self.read(&name.label()).await?;
         // A recording is worth more than its label.
-        let label = label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
+        let FirstLabel { label, is_spooled } =
+            label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
         let (kept_until_unix_seconds, changes) = self.keep_again(name).await?;
         let folder = Folder {
             may_be_acknowledged: !self.manifests_in(name).await?.is_empty(),
             kept_until_unix_seconds,
+            is_spooled,
             ..Folder::new(None, label)
         };
         self.register(name, &folder, Room { changes, ..Room::default() }).await.map(drop)

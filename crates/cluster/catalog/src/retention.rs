@@ -12,6 +12,7 @@ use object_store::PutPayload;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::naming::{CLOCK_ERROR_MILLISECONDS_MAX, NANOSECONDS_PER_MILLISECOND};
 use crate::series::Series;
 use crate::state::{CLOCK_KEY, Folder, Seen, absent, number_after, put, unix_milliseconds};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId, User};
@@ -92,6 +93,10 @@ impl Catalog {
         if let Some(folder) = self.folder(upload).await?
             && folder.value.newest.as_ref().is_some_and(|it| it.facts.instructions >= instructions)
         {
+            // Nobody knows that a run will be idle.
+            let now = unix_milliseconds();
+            let is_ahead = time / NANOSECONDS_PER_MILLISECOND > now + CLOCK_ERROR_MILLISECONDS_MAX;
+            let time = if is_ahead { now * NANOSECONDS_PER_MILLISECOND } else { time };
             let idle = Folder { idle_at: Some(time), ..folder.value.clone() };
             self.change([folder.unchanged()], [folder.replace(&idle)]).await?;
         }

@@ -28,8 +28,6 @@ pub(crate) const GROWTH: &str = "/contrail/catalog/growth/";
 const FRESH: &str = "/contrail/catalog/fresh/";
 /// The same for the other fresh lengths.
 const ASKED: &str = "/contrail/catalog/asked/";
-/// `UPLOAD`: the first bytes of the IDs of the run's lengths that expired last.
-pub(crate) const EXPIRED: &str = "/contrail/catalog/expired/";
 /// `NAME`: the upload that has it.
 pub(crate) const NAMES: &str = "/contrail/catalog/names/";
 /// `RECORDING/QUERY`: the query's user.
@@ -125,6 +123,16 @@ pub struct Label {
     pub is_held: bool,
     /// Zero until the folder is saved, and greater after each change.
     pub version: u64,
+}
+
+/// What the store knows of an upload from its beginning.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FirstLabel {
+    #[serde(flatten)]
+    pub(crate) label: Label,
+    /// As in [`Folder`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_spooled: bool,
 }
 
 /// [`Seen::unchanged_but_for_saves`] relies on the order of the first three fields.
@@ -554,10 +562,6 @@ pub(crate) fn fresh_key(folder: UploadId) -> String {
 
 pub(crate) fn asked_key(folder: UploadId) -> String {
     format!("{ASKED}{folder}/")
-}
-
-pub(crate) fn expired_key(folder: UploadId) -> String {
-    format!("{EXPIRED}{folder}")
 }
 
 /// For a key that ends with a recording's ID.

@@ -11,57 +11,13 @@ use object_store::ObjectStoreExt;
 use crate::fresh::forget_freshness;
 use crate::growing::lineage_key;
 use crate::layout::optional;
-use crate::state::{
-    EXPIRED, absent, expired_key, folder_key, growth_key, length_key, present, recording_in,
-    unpinned,
-};
-use crate::{ATTEMPTS_MAX, Catalog, Error, Length, UploadId};
+use crate::state::{growth_key, length_key, present, recording_in, unpinned};
+use crate::{Catalog, Error, Length, UploadId};
 
 /// In place of the length's lineage.
 const UNLISTED: &str = "unlisted";
-/// How many of a run's lengths are remembered to have expired. Earlier ones are merely unknown.
-const EXPIRED_IDS_MAX: usize = 1024;
-/// So much of each ID is kept. A match by chance changes only the words of an error.
-const EXPIRED_ID_BYTES: usize = 8;
 
 impl Catalog {
-    /// Whether a recording that is not in the catalog was lately a length of a run that still is.
-    pub async fn has_expired(&self, id: RecordingId) -> Result<bool, Error> {
-        let (etcd, wanted) = (self.etcd.clone(), &id.0[..EXPIRED_ID_BYTES]);
-        let read = async move {
-            let lists = etcd.list(EXPIRED).await?;
-            Ok(lists.iter().flat_map(|list| list.value()).copied().collect())
-        };
-        let all = self.expired_ids.get(read).await?;
-        Ok(all.chunks(EXPIRED_ID_BYTES).any(|known| known == wanted))
-    }
-
-    pub(crate) async fn note_expired(
-        &self,
-        name: UploadId,
-        ids: &[RecordingId],
-    ) -> Result<(), Error> {
-        let key = expired_key(name);
-        for _ in 0..ATTEMPTS_MAX {
-            let found = self.etcd.get(&key).await?;
-            let unchanged = found.as_ref().map_or(absent(&key), |found| {
-                Compare::mod_revision(&*key, CompareOp::Equal, found.mod_revision())
-            });
-            let mut list = found.map(|found| found.value().to_vec()).unwrap_or_default();
-            for id in ids.iter().map(|id| &id.0[..EXPIRED_ID_BYTES]) {
-                if !list.chunks(EXPIRED_ID_BYTES).any(|known| known == id) {
-                    list.extend(id);
-                }
-                list.drain(..list.len().saturating_sub(EXPIRED_IDS_MAX * EXPIRED_ID_BYTES));
-            }
-            let conditions = [unchanged, present(&folder_key(name))];
-            if self.change(conditions, [TxnOp::put(&*key, list, None)]).await? {
-                return Ok(());
-            }
-        }
-        Err(Error::Contended)
-    }
-
     /// False if a query runs on the length, or another of the `conditions` fails.
     pub(crate) async fn unlist(
         &self,

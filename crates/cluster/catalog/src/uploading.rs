@@ -15,7 +15,7 @@ use crate::fresh::{FRESH_LENGTHS_MAX, enter_as_fresh};
 use crate::growing::OtherManifests;
 use crate::quota::weight;
 use crate::space::Purpose;
-use crate::state::{Folder, Seen, Stage, encode, length_key, put, unix_milliseconds};
+use crate::state::{FirstLabel, Folder, Seen, Stage, encode, length_key, put, unix_milliseconds};
 use crate::tails::Relation;
 use crate::turns::{Turn, USUAL_MANIFEST_BYTES_MAX};
 use crate::upload_keys::Keyed;
@@ -117,7 +117,9 @@ impl Catalog {
         for _ in 0..BEGIN_ATTEMPTS_MAX {
             if let Some((upload, label)) = self.resume_or_register(user, upload, &folder).await? {
                 // So that a rebuild gives the folder back to its owner, however little it has by then.
-                self.store.put(&upload.label(), encode(&label).into()).await?;
+                self.store
+                    .put(&upload.label(), encode(&FirstLabel { label, is_spooled }).into())
+                    .await?;
                 self.mark_change(upload, |_| true).await?;
                 return Ok(upload);
             }
@@ -311,7 +313,7 @@ impl Catalog {
         let (entry, soundness) = match admit_and_save.await {
             // If the user had saved an equal recording before, this upload may be dropped at any
             // step: by an earlier try of this request, or by a write to etcd whose reply was lost.
-            Err(Error::UnknownUpload(_)) => {
+            Err(Error::UnknownUpload(_)) if !self.is_deleted_claim(upload).await? => {
                 let entry = self.claim_of(contents.id, &user.name, None).await?;
                 let entry = entry.ok_or(Error::UnknownUpload(upload))?;
                 self.mend(entry.folder, upload, &contents).await?;
@@ -444,7 +446,8 @@ impl Catalog {
                 return self.merge_into(twin, user, upload, own, contents).await;
             }
             has_old_chunks |= !self.manifests_in(upload).await?.is_empty();
-            self.store.put(&upload.label(), encode(label).into()).await?;
+            let first = FirstLabel { label: label.clone(), is_spooled: own.value.is_spooled };
+            self.store.put(&upload.label(), encode(&first).into()).await?;
         }
         if saved.is_none() {
             self.check_no_other_manifest(upload, contents).await?;

@@ -119,3 +119,33 @@ async fn an_etcd_that_goes_back_lists_no_dropped_length_and_drops_no_acknowledge
         length.assert_whole(catalog).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_length_stays_for_the_repair_of_its_answer_while_the_store_has_room() {
+    let fixture = Fixture::start().await;
+    let catalog = &fixture.catalog.clone().with_asked_lengths_max(0);
+    let mut service = Service::start(catalog).await;
+    let (seen, answered) = (send_fresh(&mut service).await, send_fresh(&mut service).await);
+    for length in [&seen, &answered] {
+        catalog.note_interest(service.upload, length.id).await.unwrap();
+    }
+    let pin = Catalog::pin_for_repair(answered.id, "query");
+    fixture.etcd.txn(Txn::new().and_then([pin])).await.unwrap();
+    serve(&mut service, 1).await;
+    catalog.clean(u32::MAX).await.unwrap();
+    assert!(!seen.is_listed(catalog).await);
+    answered.assert_whole(catalog).await;
+
+    crate::space::report(&fixture, 65).await;
+    catalog.clean(u32::MAX).await.unwrap();
+    assert!(!answered.is_listed(catalog).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recorder_whose_clock_is_ahead_does_not_make_its_run_saved_into_the_future() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let upload = Sample::lengths(0, 1)[0].begin_run(catalog).await;
+    catalog.note_idleness(upload, Default::default(), u64::MAX).await.unwrap();
+    let saved_until = catalog.entry(upload).await.unwrap().unwrap().saved_until.unwrap();
+    assert!(u128::from(saved_until) <= std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos());
+}

@@ -3,6 +3,7 @@
 
 mod claims;
 mod dating;
+mod doubled;
 mod fixture;
 mod fresh;
 mod growing;

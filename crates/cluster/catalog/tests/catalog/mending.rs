@@ -370,6 +370,30 @@ async fn a_chunk_that_rots_with_no_write_stops_the_acknowledgements() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rot_that_a_reader_has_met_stops_the_next_acknowledgement() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 3));
+    let (catalog, rotten) = (&fixture.catalog, lengths[0].chunks[0].0);
+    let upload = lengths[0].begin_run(catalog).await;
+    extend(catalog, upload, &lengths[..2]).await.unwrap();
+    *fixture.store.rotten.lock().unwrap() =
+        Some(format!("recordings/{upload}/{}", rotten.name()).into());
+    catalog.read_chunk(lengths[1].id, rotten).await.unwrap_err();
+    let outcome = extend(catalog, upload, &lengths[1..3]).await;
+    assert!(matches!(outcome, Err(Error::DamagedRun { chunk, .. }) if chunk == rotten));
+    lengths[0].upload(catalog).await.unwrap();
+    lengths[2].finish(catalog, upload).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_manifest_of_a_deleted_claim_is_not_acknowledged_as_another() {
+    let (Fixture { catalog, .. }, sample) = (&Fixture::start().await, Sample::new(1));
+    sample.claim(catalog, "ada", "kept").await.unwrap();
+    let deleted = sample.claim(catalog, "ada", "deleted").await.unwrap();
+    catalog.delete_named(sample.id, Some("deleted"), &user("ada")).await.unwrap();
+    assert!(matches!(sample.finish(catalog, deleted.folder).await, Err(Error::UnknownUpload(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rot_in_a_large_run_stops_the_very_next_acknowledgement() {
     const SYMPTOM: &str = "it is found only in its turn";
     let count = lengths_over_a_rotten_chunk(256 << 10).await;

@@ -153,3 +153,14 @@ async fn the_store_alone_tells_a_deleted_claim_from_an_abandoned_upload() {
     assert!(!catalog.is_deleted_claim(abandoned).await.unwrap());
     assert!(catalog.is_deleted_claim(deleted).await.unwrap());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_live_run_that_has_saved_nothing_outlasts_the_loss_of_etcd() {
+    let fixture = Fixture::start().await;
+    let live = LabelChange { started_unix_milliseconds: Some(1), ..named("shop") };
+    let upload = fixture.catalog.begin(&user("ada"), &live, None).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    fixture.catalog.rebuild().await.unwrap();
+    let newcomers = fixture.catalog.newcomers().await.unwrap();
+    assert_eq!(Vec::from_iter(newcomers.iter().map(|it| it.upload)), [upload]);
+}

@@ -380,3 +380,14 @@ async fn a_client_that_only_claims_to_make_room_cannot_fill_the_store_for_others
         Sample::new(1).upload(catalog).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_week_of_lengths_is_remembered_to_have_expired() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let upload = Sample::lengths(0, 1)[0].begin_run(catalog).await;
+    let id = |number: u32| contrail_recording::RecordingId::of(&number.to_le_bytes());
+    catalog.note_expired(upload, &Vec::from_iter((1..=20_160).map(id))).await.unwrap();
+    for (number, has_expired) in [(0, false), (1, true), (20_160, true)] {
+        assert_eq!(catalog.has_expired(id(number)).await.unwrap(), has_expired);
+    }
+}
