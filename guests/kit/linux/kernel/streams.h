@@ -41,7 +41,7 @@ struct stream {
     bool is_held_back;
     /* It was read from since it was last written to. */
     bool is_unanswered;
-    /* `thread_waits` at that read. A program that has waited since had nothing more to do for it. */
+    /* `thread_waits` at that read. A program that has waited since was done with it. */
     unsigned waits_when_read;
     bool was_written_since_stop;
     /* What the recorder was last told of `unread`, and whether that may be out of date. */
