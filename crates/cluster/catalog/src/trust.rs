@@ -190,12 +190,14 @@ impl Catalog {
         let continuity = self.trust.continuity.get_or_init(|| Continuity::follow(&self.etcd)).await;
         let (mut began, mut is_confirmed) = (Instant::now(), false);
         loop {
+            // Not `began`, or a slow confirmation would be out of date at once, and so would every later one.
+            let read_at = Instant::now();
             if let Some(known) = self.trust.known_mark()
                 && let Some(standing) = self.read_standing(&known).await?
                 && (is_confirmed && !continuity.was_broken_since(began)
                     || self.trust.recent_standing().is_some())
             {
-                *self.trust.latest.lock().unwrap() = Some((began, standing.clone()));
+                *self.trust.latest.lock().unwrap() = Some((read_at, standing.clone()));
                 return Ok(standing);
             }
             began = Instant::now();

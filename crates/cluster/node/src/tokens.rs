@@ -7,6 +7,7 @@
 //! version key, and a node reads that key one call at a time, and only so often for unknown tokens. So
 //! strangers cannot load etcd, however many tokens they try.
 
+mod restoring;
 mod revocations;
 mod unstored;
 
@@ -20,8 +21,9 @@ use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, LOST_KEY, Txn, TxnOp};
 use contrail_settings::{NodeSettings, Secret};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::restoring::{Demotion, TokenEntry};
 use self::unstored::UnstoredRevocations;
-use crate::ledger::{self, Ledger};
+use crate::ledger::Ledger;
 use crate::queries::unix_milliseconds;
 use crate::sign_on::{Identity, Membership, session_key};
 use crate::stored::{decode, encode, unavailable};
@@ -81,13 +83,12 @@ struct Entry {
     /// When an administrator last revoked it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     revoked_unix_milliseconds: Option<u64>,
-}
-
-/// What the [`ledger`] keeps of an issued token. It keeps no session, since its user can sign on again.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct TokenEntry {
-    entry: Entry,
-    issued_unix_milliseconds: u64,
+    /// The user was signed out because etcd had lost the session.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    was_lost: bool,
+    /// When the provider last changed its groups.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    regrouped_unix_milliseconds: Option<u64>,
 }
 
 impl Tokens {
@@ -217,42 +218,9 @@ impl Tokens {
         };
         let deletions = forgotten.iter().map(delete).collect();
         self.write(&entry, vec![entry.is_new()], deletions).await?;
-        if !entry.token.signed_on {
-            self.add_to_ledger(&entry).await;
-        }
+        self.add_to_ledger(&entry).await;
         self.catalog.leave_mark_soon();
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
-    }
-
-    async fn add_to_ledger(&self, entry: &Entry) {
-        let issued =
-            TokenEntry { entry: entry.clone(), issued_unix_milliseconds: unix_milliseconds() };
-        self.ledger.add(ledger::Entry::Token(issued.into())).await;
-    }
-
-    /// Enters a token that etcd has lost. Any revocation in the store overrides it, as it does a backup's.
-    pub(crate) async fn restore(&self, lost: &TokenEntry) -> Result<(), ApiError> {
-        let (entry, copy) = (&lost.entry, self.copy_as_of(Instant::now()).await?);
-        if entry.why_ended().is_some() || copy.by_id.contains_key(&entry.token.id) {
-            return Ok(());
-        }
-        let conditions = vec![entry.is_new(), ledger::is_open()];
-        // Once etcd is believed without the token, a revocation of all that are like it passes it over.
-        let may_have_meant_it = |other: &Entry| {
-            other.revoked_unix_milliseconds >= Some(lost.issued_unix_milliseconds)
-                && (other.token.user == entry.token.user
-                    || other.token.issued_by == entry.token.issued_by)
-        };
-        if !copy.by_id.values().any(may_have_meant_it) {
-            return self.write(entry, conditions, Vec::new()).await;
-        }
-        match self.catalog.check_etcd_now().await {
-            Err(contrail_catalog::Error::Rebuilding(_)) => {
-                self.write(entry, conditions, Vec::new()).await
-            }
-            Err(error) => Err(unavailable(error)),
-            Ok(()) => self.withdraw(entry.clone(), conditions).await.map(drop),
-        }
     }
 
     pub(crate) async fn list(&self) -> Result<Vec<Token>, ApiError> {
@@ -303,14 +271,6 @@ impl Tokens {
             entry.is_ended_by_provider = true;
         };
         self.change_unless_revoked(id, end).await.map(drop)
-    }
-
-    pub(crate) async fn set_membership(&self, id: &str, new: &Membership) -> Result<(), ApiError> {
-        let set = |entry: &mut Entry| {
-            (entry.token.groups, entry.token.administrator) =
-                (new.groups.clone(), new.administrator);
-        };
-        self.change_unless_revoked(id, set).await.map(drop)
     }
 
     /// Changes nothing of a token that has been revoked, be it meanwhile.
@@ -431,6 +391,8 @@ impl Entry {
             is_signed_out: false,
             is_ended_by_provider: false,
             revoked_unix_milliseconds: None,
+            was_lost: false,
+            regrouped_unix_milliseconds: None,
         }
     }
 
@@ -449,6 +411,8 @@ impl Entry {
             Some("an administrator has revoked the token")
         } else if self.is_ended_by_provider {
             Some("the sign-on provider has ended this session, or has disabled the account")
+        } else if self.was_lost {
+            Some("the cluster has lost or forgotten this session")
         } else if self.token.revoked {
             Some("the token was revoked by signing out")
         } else {
@@ -458,12 +422,6 @@ impl Entry {
 
     fn stops_work(&self) -> bool {
         self.token.revoked && !self.is_signed_out
-    }
-}
-
-impl TokenEntry {
-    pub(crate) fn key(&self) -> String {
-        key(&self.entry.token.id)
     }
 }
 

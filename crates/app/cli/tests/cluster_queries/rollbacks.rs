@@ -230,6 +230,44 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_query_is_adopted_and_no_token_is_called_unknown_during_a_recovery() {
+    let site = Site::with_settings(1, |it| it.limits.client_timeout_seconds = 3600).await;
+    let (etcd, recording) = (connect_to_etcd(&site).await, site.record_echo(100).await);
+    Snapshot::once_started(&etcd).await;
+    // The node then has the chunks, so that only saving an answer needs the store.
+    let (large, expected) = echo(100);
+    ended(&site.client, &site.client.submit(&recording, &large).await.unwrap().id).await;
+    site.await_witness().await;
+    site.on(GATEWAYS, TestCluster::pause);
+    let query = site.client.submit(&recording, &large).await.unwrap().id;
+    // The recovery stands still, as if its node were paused.
+    let rebuilder = "/contrail/catalog/rebuilder";
+    etcd.txn(Txn::new().and_then([TxnOp::put(rebuilder, "", None)])).await.unwrap();
+    let snapshot = Snapshot::take(&etcd).await;
+    site.on(GATEWAYS, TestCluster::resume);
+    let done = ended(&site.client, &query).await;
+    let ann = site.token_for("ann").await;
+    await_ledger(&etcd, &ann.token.id).await;
+    let (_sender, body) = futures::channel::mpsc::channel::<std::io::Result<Vec<u8>>>(0);
+    let url = format!("{}/v1/uploads", site.settings_for(0).nodes[0]);
+    let request = trusting(&site).build().unwrap().post(url).bearer_auth(&ann.secret).json(&());
+    let under_way = tokio::spawn(request.body(reqwest::Body::wrap_stream(body)).send());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    snapshot.restore(&etcd).await;
+    let reply = under_way.await.unwrap().unwrap();
+    assert_eq!(reply.status(), reqwest::StatusCode::SERVICE_UNAVAILABLE);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let record = etcd.get(&format!("/contrail/queries/{query}")).await.unwrap().unwrap();
+    let attempts = record.json::<serde_json::Value>().unwrap()["attempts"].as_u64().unwrap();
+    assert!(attempts <= done.attempts.into(), "the query has run again");
+
+    etcd.txn(Txn::new().and_then([TxnOp::delete(rebuilder, None)])).await.unwrap();
+    assert_eq!(ended(&site.client, &query).await.attempts, done.attempts);
+    assert_answer(&site.client, &query, &expected).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
     const OWNER: &str = "Ann+o'Neil@example.com";
     let provider = MockProvider::start().await;

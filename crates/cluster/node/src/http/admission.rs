@@ -283,7 +283,11 @@ async fn identify(
         }
         return Err(refusal);
     }
-    let token = service.authenticate(secret).await?;
+    let outcome = service.authenticate(secret).await;
+    if needs_sound_etcd && outcome.is_err() {
+        service.check_etcd(EtcdCheck::Recent).await?;
+    }
+    let token = outcome?;
     if !needs_sound_etcd {
         service.confirm_token(&token).await?;
     }
@@ -335,23 +339,35 @@ async fn until_withdrawn(
     connection: Arc<Connection>,
     clearance: Arc<Clearance>,
 ) -> ApiError {
+    // The inner error is a withdrawal, and the outer one says that nobody can tell.
+    let judge = || async {
+        let outcome = match (service.authenticate(&secret).await, &guard) {
+            (Ok(token), Some(guard)) => {
+                guard.check(&*service, &token).await.map(|access| guard.require_enough(access))
+            }
+            (outcome, _) => outcome.map(|_| Ok(())),
+        };
+        outcome.or_else(|error| match error.code {
+            ErrorCode::Unauthenticated | ErrorCode::Forbidden => Ok(Err(error)),
+            ErrorCode::Unavailable | ErrorCode::Internal | ErrorCode::StoreFull => Err(error),
+            _ => Ok(Ok(())),
+        })
+    };
     loop {
         connection.note_activity();
         sleep(RIGHTS_CHECK_INTERVAL).await;
-        let outcome = match (service.authenticate(&secret).await, &guard) {
-            (Ok(token), Some(guard)) => {
-                let access = guard.check(&*service, &token).await;
-                if let Ok(Err(refusal)) = access.as_ref().map(|&it| guard.require_enough(it)) {
-                    return refusal;
+        match judge().await {
+            Ok(Ok(())) => clearance.renew(),
+            // An etcd that has gone back lacks the tokens and readers that came later.
+            Ok(Err(_)) => match service.check_etcd(EtcdCheck::Fresh).await {
+                Err(doubt) => return doubt,
+                Ok(()) => {
+                    if let Ok(Err(refusal)) = judge().await {
+                        return refusal;
+                    }
                 }
-                access.map(drop)
-            }
-            (outcome, _) => outcome.map(drop),
-        };
-        match outcome.map_err(|refusal| (refusal.code, refusal)) {
-            Err((ErrorCode::Unauthenticated | ErrorCode::Forbidden, refusal)) => return refusal,
-            Err((ErrorCode::Unavailable | ErrorCode::Internal | ErrorCode::StoreFull, _)) => {}
-            _ => clearance.renew(),
+            },
+            Err(_) => {}
         }
     }
 }

@@ -267,16 +267,22 @@ impl Keeper {
         let (mut receipts, mut entries, mut bytes) = (Vec::new(), Vec::new(), 0);
         // These come last, so that no job runs again whose end is in a later round.
         let mut running = HashMap::new();
+        // These need their subjects, which may be in any round.
+        let mut amendments = Vec::new();
         while let Some(round) = rounds.next().await {
             let Some((name, text)) = round else { continue };
             let of_round = Entry::all_in(&text);
             receipts.push(receipt_for(&name, &of_round));
             for entry in of_round {
-                if matches!(&entry, Entry::Job(job) if !job.has_ended()) {
-                    running.insert(entry.subject(), entry);
-                } else {
-                    running.remove(&entry.subject());
-                    entries.push(entry);
+                match &entry {
+                    Entry::Job(job) if !job.has_ended() => {
+                        _ = running.insert(entry.subject(), entry)
+                    }
+                    Entry::Division(_) | Entry::Demotion(_) => amendments.push(entry),
+                    Entry::Job(_) | Entry::Token(_) => {
+                        running.remove(&entry.subject());
+                        entries.push(entry);
+                    }
                 }
             }
             bytes += text.len();
@@ -286,19 +292,25 @@ impl Keeper {
             }
         }
         self.enter(entries, retention).await?;
-        self.enter(running.into_values().collect(), retention).await?;
+        self.enter(running.into_values().chain(amendments).collect(), retention).await?;
         Ok(receipts)
     }
 
     async fn enter(&self, entries: Vec<Entry>, retention: Retention) -> Result<(), ApiError> {
-        let mut jobs = Vec::new();
+        let (mut jobs, mut divisions) = (Vec::new(), Vec::new());
         for entry in entries {
             match entry {
                 Entry::Job(job) => jobs.push(*job),
                 Entry::Token(token) => self.tokens.restore(&token).await?,
+                Entry::Demotion(demotion) => self.tokens.demote_again(&demotion).await?,
+                Entry::Division(division) => divisions.push(division),
             }
         }
-        restore_jobs(&self.etcd, jobs, retention).await
+        restore_jobs(&self.etcd, jobs, retention).await?;
+        for some in divisions.chunks(KEYS_AT_ONCE) {
+            try_join_all(some.iter().map(|division| division.enter(&self.etcd))).await?;
+        }
+        Ok(())
     }
 
     /// Leaves a round only the entries of these subjects.

@@ -1,4 +1,4 @@
-//! The ledger: a copy in the store of the queries, links and issued tokens that etcd holds, so that
+//! The ledger: a copy in the store of the queries, links and tokens that etcd holds, so that
 //! they outlast an etcd whose every disk goes back.
 //!
 //! No reply may wait for the store. So once etcd has a change, and before it is acknowledged, its
@@ -24,10 +24,10 @@ use tokio::time::timeout;
 pub(crate) use self::keeper::{Keeper, is_open};
 use self::shares::Shares;
 use crate::access::REMEMBERED_MAX;
-use crate::queries::{JobEntry, unix_milliseconds};
+use crate::queries::{DivisionEntry, JobEntry, unix_milliseconds};
 use crate::spool::{RoundId, Spool, line_of, sound_lines};
 use crate::stored::encode;
-use crate::tokens::TokenEntry;
+use crate::tokens::{Demotion, TokenEntry};
 
 /// A round is one object, which is written again when some of its subjects have expired.
 const ROUND_BYTES: usize = 256 << 10;
@@ -42,6 +42,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) enum Entry {
     Job(Box<JobEntry>),
     Token(Box<TokenEntry>),
+    Division(DivisionEntry),
+    Demotion(Demotion),
 }
 
 /// This node's entries, on their way to the store.
@@ -173,7 +175,7 @@ impl Entry {
     fn payer(&self) -> Option<&str> {
         match self {
             Entry::Job(job) => job.payer(),
-            Entry::Token(_) => None,
+            Entry::Token(_) | Entry::Division(_) | Entry::Demotion(_) => None,
         }
     }
 
@@ -182,6 +184,8 @@ impl Entry {
         match self {
             Entry::Job(job) => job.key(),
             Entry::Token(token) => token.key(),
+            Entry::Division(division) => division.key(),
+            Entry::Demotion(demotion) => demotion.key(),
         }
     }
 }

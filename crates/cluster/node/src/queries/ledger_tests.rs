@@ -9,20 +9,22 @@ use contrail_engine::QueryId;
 use contrail_etcd::{Compare, CompareOp, KeyValue, LOST_KEY, Lease, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Peer, PeerId};
-use contrail_query::{Policy, Query};
+use contrail_query::{Policy, Query, Range};
 use contrail_recording::RecordingId;
-use contrail_settings::{Durability, NodeSettings, SPACE_REPORTS_PREFIX, SpaceReport};
+use contrail_settings::{Durability, NodeSettings, SPACE_REPORTS_PREFIX, Secret, SpaceReport};
 use futures::StreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 
 use super::query_store::{Ownership, QueryStore, StoredAnswer, idempotency_key};
 use super::record::{Job, Question, Record, new_id};
+use super::sinks::Division;
 use super::state::{Outcome, summary_of_no_rows};
 use crate::ledger::{Keeper, Ledger};
 use crate::metrics::QueryMetrics;
+use crate::sign_on::{Identity, Membership};
 use crate::tokens::Tokens;
-use crate::tokens::tests::{connect, eventually};
+use crate::tokens::tests::{connect, eventually, identity};
 
 const RECORDING: RecordingId = RecordingId([7; 32]);
 
@@ -288,4 +290,51 @@ async fn a_query_outlasts_a_rollback_and_the_loss_of_its_nodes_disk_in_the_same_
     destroyed.keeper.catch_up().await.unwrap();
     let state = destroyed.state(id).await;
     contrail_testkit::open_bug("K5", "UnknownQuery", || assert_eq!(state, Ok(QueryState::Running)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querys_ranges_outlast_a_rollback() {
+    let node = Node::of_new_cluster().await;
+    let snapshot = node.snapshot().await;
+    let running = node.ask("running").await;
+    let ids = [running.id, node.answer(&node.ask("done").await).await];
+    let sinks = Some(Range { first: 0, last: 999 });
+    for id in ids {
+        node.query_store.save_division(id, Division(sinks)).await.unwrap();
+    }
+    node.keeper.store_waiting().await.unwrap();
+    node.roll_back(&snapshot).await;
+    node.keeper.catch_up().await.unwrap();
+    for id in ids {
+        assert_eq!(node.query_store.save_division(id, Division(None)).await.unwrap().0, sinks);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_gives_no_session_its_groups_back_and_hides_none_from_a_revocation() {
+    let node = Node::of_new_cluster().await;
+    let tokens = &node.keeper.tokens;
+    let member = |groups: &[&str]| Membership {
+        groups: groups.iter().map(|&group| group.into()).collect(),
+        administrator: groups.contains(&"sre"),
+    };
+    let sign_on = async |user: &str| {
+        let membership = member(&["sre", "staff"]);
+        let identity = Identity { membership, ..identity(user, "issuer", user) };
+        tokens.begin_session(identity, Secret::generate(), 3600).await.unwrap()
+    };
+    let eve = sign_on("eve").await;
+    let snapshot = node.snapshot().await;
+    tokens.set_membership(&eve.token.id, &member(&["staff"])).await.unwrap();
+    let fay = sign_on("fay").await;
+    node.keeper.store_waiting().await.unwrap();
+    node.roll_back(&snapshot).await;
+    eventually(async || node.keeper.catch_up().await.is_ok()).await;
+
+    let demoted = tokens.check_afresh(&Secret::new(eve.secret)).await.unwrap();
+    assert!(demoted.groups == ["staff"] && !demoted.administrator, "{demoted:?}");
+    tokens.check_afresh(&Secret::new(fay.secret)).await.unwrap_err();
+    assert!(!tokens.stops_work(&fay.token.id, "fay", 0).await.unwrap());
+    tokens.revoke(&fay.token.id).await.unwrap();
+    assert!(tokens.stops_work(&fay.token.id, "fay", 0).await.unwrap());
 }

@@ -105,6 +105,11 @@ impl Queries {
         tokio::join!(adopt, expire, sweep, find_strays, store_owed);
     }
 
+    /// Call it between reading etcd and acting on what it said.
+    pub(super) async fn check_etcd(&self) -> Result<(), ApiError> {
+        self.parts.catalog.check_etcd_now().await.map_err(unavailable)
+    }
+
     async fn adopt_orphans(self: &Arc<Self>) -> Result<(), ApiError> {
         let mut orphans = self.query_store.orphans().await?;
         if !orphans.is_empty() {
@@ -142,6 +147,7 @@ impl Queries {
     async fn delete_stray(&self, id: QueryId) -> Result<(), ApiError> {
         match self.query_store.read(id).await {
             Err(error) if error.code == ErrorCode::UnknownQuery => {
+                self.check_etcd().await?;
                 self.part_store(id).delete().await.map_err(unavailable)?;
             }
             outcome => drop(outcome?),
@@ -171,6 +177,7 @@ impl Queries {
         };
         let mut ended = self.query_store.read_records(ids).await?;
         ended.retain(|snapshot| !snapshot.record.state.needs_coordinator());
+        self.check_etcd().await?;
         let emptied = join_all(ended.into_iter().map(delete_objects)).await;
         self.query_store.forget(&Vec::from_iter(emptied.into_iter().flatten())).await
     }
@@ -187,6 +194,7 @@ impl Queries {
     async fn delete_leftovers(&self, id: QueryId) -> Result<(), ApiError> {
         match self.query_store.read(id).await {
             Ok(snapshot) if snapshot.record.state.needs_no_parts() => {
+                self.check_etcd().await?;
                 self.part_store(id).delete_parts().await.map_err(unavailable)?;
             }
             Err(error) if error.code != ErrorCode::UnknownQuery => return Err(error),

@@ -49,7 +49,8 @@ pub(crate) struct Sessions {
     tokens: Arc<Tokens>,
     etcd: Etcd,
     /// By the token's ID, when the provider last confirmed a session, as far as this node knows.
-    confirmations: Cache<String, UnixMilliseconds>,
+    /// That holds only for the token as it was then, which an etcd that has gone back may not have.
+    confirmations: Cache<String, (UnixMilliseconds, Token)>,
     recent_reads: Cache<String, Option<Record>>,
     sign_ons_by_source: Cache<IpAddr, Arc<Semaphore>>,
 }
@@ -166,7 +167,8 @@ impl Sessions {
     /// Like [`Tokens::check`], but the provider must also have confirmed a session lately.
     pub(crate) async fn check(self: &Arc<Self>, secret: &Secret) -> Result<Token, ApiError> {
         let mut token = self.tokens.check(secret).await?;
-        let is_fresh = |at| distance_to(at) < self.recheck_period() / 2;
+        let is_fresh =
+            |(at, confirmed)| distance_to(at) < self.recheck_period() / 2 && token == confirmed;
         if !token.signed_on || self.confirmations.get(&token.id).await.is_some_and(is_fresh) {
             return Ok(token);
         }
@@ -205,13 +207,13 @@ impl Sessions {
         let found = self.read_record(token).await?;
         let now = unix_milliseconds();
         let Some(found) = found else {
-            self.confirmations.insert(token.id.clone(), now).await;
+            self.confirmations.insert(token.id.clone(), (now, token.clone())).await;
             return Ok(None);
         };
         let mut record: Record = decode(&found).map_err(|_| {
             ApiError::new(ErrorCode::Unauthenticated, "the session is damaged; sign on again")
         })?;
-        self.confirmations.insert(token.id.clone(), record.confirmed_at).await;
+        self.confirmations.insert(token.id.clone(), (record.confirmed_at, token.clone())).await;
         // A time that lies far ahead was written by a node whose clock is wrong.
         let is_far = distance_to(record.next_recheck_at) > self.recheck_period() + TURN;
         if record.next_recheck_at <= now || is_far {

@@ -52,7 +52,7 @@ async fn start() -> (TestCluster, Tokens) {
     (cluster, tokens)
 }
 
-fn identity(user: &str, issuer: &str, id: &str) -> Identity {
+pub(crate) fn identity(user: &str, issuer: &str, id: &str) -> Identity {
     let account = Account { issuer: issuer.into(), claim: None, id: id.into() };
     Identity { user: user.into(), account, membership: Membership::default() }
 }

@@ -32,7 +32,7 @@ use self::keys::{
 };
 pub(super) use self::keys::{idempotency_key, link_key, trace_name};
 pub(super) use self::ownership::Ownership;
-pub(crate) use self::restoring::{JobEntry, Retention, restore_jobs};
+pub(crate) use self::restoring::{DivisionEntry, JobEntry, Retention, restore_jobs};
 use super::failures::{Advance, FailureHistory};
 use super::record::{Job, Record, Share};
 use super::sinks::Division;
@@ -545,21 +545,6 @@ impl QueryStore {
     pub(super) async fn division(&self, id: QueryId) -> Result<Option<Division>, ApiError> {
         let entry = self.etcd.get(&key(DIVISIONS, id)).await.map_err(unavailable)?;
         entry.as_ref().map(decode).transpose()
-    }
-
-    /// Returns the division that holds, which is the first that was ever saved.
-    pub(super) async fn save_division(
-        &self,
-        id: QueryId,
-        division: Division,
-    ) -> Result<Division, ApiError> {
-        let conditions = [
-            Compare::create_revision(key(QUERIES, id), CompareOp::Greater, 0),
-            Compare::create_revision(key(DIVISIONS, id), CompareOp::Equal, 0),
-        ];
-        let put = TxnOp::put(key(DIVISIONS, id), encode(&division), None);
-        self.txn(Txn::new().when(conditions).and_then([put])).await?;
-        self.division(id).await?.ok_or_else(|| unknown_query(id))
     }
 
     async fn fenced(&self, ownership: &Ownership, changes: Vec<TxnOp>) -> Result<bool, ApiError> {

@@ -11,7 +11,7 @@ use contrail_settings::Limits;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::keys::{QUERIES, ended_prefix, id_in, key, large_prefix};
+use super::keys::{DIVISIONS, QUERIES, ended_prefix, id_in, key, large_prefix};
 use super::{
     QuerySnapshot, QueryStore, RECORDS_PER_READ, StoredAnswer, disown, end, is_large, put_answer,
     start,
@@ -19,6 +19,7 @@ use super::{
 use crate::ledger::{self, Entry};
 use crate::metrics::QueryMetrics;
 use crate::queries::record::{Job, Record, unix_milliseconds};
+use crate::queries::sinks::Division;
 use crate::queries::{CONFLICTS_MAX, contended};
 use crate::stored::{encode, unavailable};
 
@@ -30,6 +31,13 @@ pub(crate) struct JobEntry {
     /// Its answer's, in base 64.
     index: Option<String>,
     packed_bytes: u64,
+}
+
+/// How a query's sinks were divided into ranges.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DivisionEntry {
+    id: QueryId,
+    division: Division,
 }
 
 /// Tells a job that has expired from one that etcd has lost.
@@ -121,7 +129,37 @@ impl JobEntry {
     }
 }
 
+impl DivisionEntry {
+    pub(crate) fn key(&self) -> String {
+        key(QUERIES, self.id)
+    }
+
+    /// Does nothing unless etcd has the query.
+    pub(crate) async fn enter(&self, etcd: &Etcd) -> Result<(), ApiError> {
+        let conditions = [
+            Compare::version(self.key(), CompareOp::Greater, 0),
+            Compare::version(key(DIVISIONS, self.id), CompareOp::Equal, 0),
+        ];
+        let put = TxnOp::put(key(DIVISIONS, self.id), encode(&self.division), None);
+        etcd.txn(Txn::new().when(conditions).and_then([put])).await.map(drop).map_err(unavailable)
+    }
+}
+
 impl QueryStore {
+    /// Returns the division that holds, which is the first that was ever saved.
+    pub(in crate::queries) async fn save_division(
+        &self,
+        id: QueryId,
+        division: Division,
+    ) -> Result<Division, ApiError> {
+        DivisionEntry { id, division }.enter(&self.etcd).await?;
+        let division = self.division(id).await?.ok_or_else(|| super::unknown_query(id))?;
+        if let Some(ledger) = &self.ledger {
+            ledger.add_once(Entry::Division(DivisionEntry { id, division })).await;
+        }
+        Ok(division)
+    }
+
     /// Call it once etcd has `record`, and before any user hears of that.
     pub(in crate::queries) async fn add_to_ledger(
         &self,
@@ -166,6 +204,7 @@ impl QueryStore {
         for _ in 0..CONFLICTS_MAX {
             let revision = match self.read(entry.id).await {
                 Ok(saved) if rank(&saved.record) >= rank(&entry.record) => return Ok(()),
+                Ok(saved) if has_replaced_answer(&saved, entry) => return Ok(()),
                 Ok(saved) => saved.record_revision,
                 Err(error) if error.code == ErrorCode::UnknownQuery => 0,
                 // Nothing says whether a damaged record was ahead of the entry.
@@ -220,6 +259,15 @@ fn rank(record: &Record) -> impl Ord + use<> {
         (Reverse(ending.unix_milliseconds), record.attempts, !state.needs_coordinator())
     });
     (ending, state.told_answer().is_some())
+}
+
+/// A query that has run again has the same answer, and has deleted the parts that the entry names.
+fn has_replaced_answer(saved: &QuerySnapshot, entry: &JobEntry) -> bool {
+    let is_done = |record: &Record| matches!(record.state.result(), Some(Ok(_)));
+    is_done(&saved.record)
+        && is_done(&entry.record)
+        && !saved.index.is_empty()
+        && saved.record.attempts > entry.record.attempts
 }
 
 fn last_time(record: &Record) -> u64 {

@@ -1,0 +1,117 @@
+//! What the [`ledger`] keeps of tokens, and how an etcd that has lost that gets it back.
+
+use std::time::Instant;
+
+use contrail_api::{ApiError, ErrorCode};
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Tokens, key};
+use crate::ledger;
+use crate::queries::unix_milliseconds;
+use crate::sign_on::Membership;
+use crate::stored::unavailable;
+
+/// A token as it was issued.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TokenEntry {
+    entry: Entry,
+    issued_unix_milliseconds: u64,
+}
+
+/// What was left to a session when the provider took some of its groups away.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Demotion {
+    token: String,
+    groups: Vec<String>,
+    administrator: bool,
+    unix_milliseconds: u64,
+}
+
+impl Tokens {
+    pub(super) async fn add_to_ledger(&self, entry: &Entry) {
+        let issued =
+            TokenEntry { entry: entry.clone(), issued_unix_milliseconds: unix_milliseconds() };
+        self.ledger.add(ledger::Entry::Token(issued.into())).await;
+    }
+
+    /// Enters a token that etcd has lost. Any revocation in the store overrides it, as it does a backup's.
+    pub(crate) async fn restore(&self, lost: &TokenEntry) -> Result<(), ApiError> {
+        let (entry, copy) = (&lost.entry, self.copy_as_of(Instant::now()).await?);
+        if entry.why_ended().is_some() || copy.by_id.contains_key(&entry.token.id) {
+            return Ok(());
+        }
+        // Nothing is left with which to ask the provider. But a revocation must still find the session's work.
+        let mut entry = entry.clone();
+        if entry.token.signed_on {
+            entry.sign_out();
+            entry.was_lost = true;
+        }
+        let conditions = vec![entry.is_new(), ledger::is_open()];
+        // Once etcd is believed without the token, a revocation of all that are like it passes it over.
+        let may_have_meant_it = |other: &Entry| {
+            other.revoked_unix_milliseconds >= Some(lost.issued_unix_milliseconds)
+                && (other.token.user == entry.token.user
+                    || other.token.issued_by == entry.token.issued_by)
+        };
+        if !copy.by_id.values().any(may_have_meant_it) {
+            return self.write(&entry, conditions, Vec::new()).await;
+        }
+        match self.catalog.check_etcd_now().await {
+            Err(contrail_catalog::Error::Rebuilding(_)) => {
+                self.write(&entry, conditions, Vec::new()).await
+            }
+            Err(error) => Err(unavailable(error)),
+            Ok(()) => self.withdraw(entry, conditions).await.map(drop),
+        }
+    }
+
+    pub(crate) async fn set_membership(&self, id: &str, new: &Membership) -> Result<(), ApiError> {
+        let (copy, now) = (self.copy_as_of(Instant::now()).await?, unix_milliseconds());
+        let old = copy.by_id.get(id).ok_or_else(|| super::unknown(id))?;
+        // Later than the last change, whatever this node's clock says.
+        let unix_milliseconds = old.regrouped_unix_milliseconds.map_or(now, |at| now.max(at + 1));
+        let set = |entry: &mut Entry| {
+            entry.token.groups = new.groups.clone();
+            entry.token.administrator = new.administrator;
+            entry.regrouped_unix_milliseconds = Some(unix_milliseconds);
+        };
+        // First, since a repeat would no longer see that anything was taken away.
+        if old.token.administrator && !new.administrator
+            || old.token.groups.iter().any(|group| !new.groups.contains(group))
+        {
+            let (groups, administrator) = (new.groups.clone(), new.administrator);
+            let demotion = Demotion { token: id.into(), groups, administrator, unix_milliseconds };
+            self.ledger.add(ledger::Entry::Demotion(demotion)).await;
+        }
+        self.change_unless_revoked(id, set).await.map(drop)
+    }
+
+    /// It only takes groups away, so the order of several does not matter. The next recheck gives any back.
+    pub(crate) async fn demote_again(&self, lost: &Demotion) -> Result<(), ApiError> {
+        let demote = |entry: &mut Entry| {
+            if entry.regrouped_unix_milliseconds < Some(lost.unix_milliseconds) {
+                entry.token.groups.retain(|group| lost.groups.contains(group));
+                entry.token.administrator &= lost.administrator;
+            }
+        };
+        match self.change_unless_revoked(&lost.token, demote).await {
+            // A token that is forgotten or damaged lets nobody in.
+            Err(error) if matches!(error.code, ErrorCode::UnknownToken | ErrorCode::Internal) => {
+                Ok(())
+            }
+            outcome => outcome.map(drop),
+        }
+    }
+}
+
+impl TokenEntry {
+    pub(crate) fn key(&self) -> String {
+        key(&self.entry.token.id)
+    }
+}
+
+impl Demotion {
+    pub(crate) fn key(&self) -> String {
+        key(&self.token)
+    }
+}
