@@ -14,6 +14,8 @@ All finders are models. The letter says which:
 | E, F, H, I | the fixes: of the recorder and the traffic; of queries and answers; of the store and access; and the later ones |
 | AA, AB, AC | the histories; the core; upgrades and clients, all at `b915d2fb` |
 | AD, AE, AF | the second fixes: of queries and followers; of the store and the ledger; of the recorder, searches and flows |
+| AG, AH, AI | the histories; the operator's tools; the recorder and the clients, all at `55e080be` |
+| AJ, AK | the third fixes: of the recorder and the catalog; of the scheduler and the nodes |
 | AS | nobody: the project's own tests |
 | K | nobody: the project knew these already |
 

@@ -38,7 +38,7 @@ const MARKER_TURN: Duration = Duration::from_secs(2);
 pub(crate) struct Mark(Arc<str>);
 
 impl Mark {
-    /// The time is only for people, and for the order of listings.
+    /// It begins with the Unix time in milliseconds.
     fn random() -> Mark {
         Mark(format!("{}-{:016x}", unix_milliseconds(), rand::random::<u64>()).into())
     }
@@ -75,6 +75,24 @@ impl Catalog {
         self.leave_mark_with(Vec::new()).await.map(drop)
     }
 
+    /// Like [`Catalog::leave_mark`]. The condition holds unless etcd has since gone back to before the call.
+    pub async fn leave_mark_as_fence(&self) -> Result<Compare, Error> {
+        let (mark, _) = self.enter_mark_with(Vec::new()).await?;
+        self.store_and_prune(&mark).await.map(|()| mark.is_present())
+    }
+
+    /// When the oldest mark was made that etcd had as its loss was noted, and the condition that it still has that.
+    pub async fn oldest_mark_before_loss(&self) -> Result<Option<(u64, Compare)>, Error> {
+        let Some(loss) = self.etcd.get(LOST_KEY).await? else { return Ok(None) };
+        let earlier =
+            GetOptions::new().with_prefix().with_max_create_revision(loss.create_revision() - 1);
+        let found = self.etcd.range(MARKS, earlier.with_limit(1)).await?;
+        Ok(found.kvs().first().and_then(|oldest| {
+            let mark = Mark(oldest.key_str().ok()?.strip_prefix(MARKS)?.into());
+            Some((mark.0.split('-').next()?.parse().ok()?, mark.is_present()))
+        }))
+    }
+
     /// For a change that must not wait for the store. Its loss is noticed from some seconds later on.
     pub fn leave_mark_soon(&self) {
         self.trust.wanted_mark.notify_one();
@@ -98,12 +116,16 @@ impl Catalog {
         operations: Vec<TxnOp>,
     ) -> Result<Vec<Vec<KeyValue>>, Error> {
         let (mark, reads) = self.enter_mark_with(operations).await?;
-        self.store_mark(&mark).await?;
+        self.store_and_prune(&mark).await.map(|()| reads)
+    }
+
+    async fn store_and_prune(&self, mark: &Mark) -> Result<(), Error> {
+        self.store_mark(mark).await?;
         if rand::random_ratio(1, MARKS_PER_PRUNING) {
             let catalog = self.clone();
             tokio::spawn(async move { catalog.compare_marks().await });
         }
-        Ok(reads)
+        Ok(())
     }
 
     /// Like [`Catalog::leave_mark_with`], but only etcd gets the mark.

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::shares::{self, BytesByUser};
-use super::{Entry, Ledger, Round};
+use super::{Entry, Ledger, RANDOM_BITS, Round};
 use crate::queries::{Retention, restore_jobs};
 use crate::stored::{decode, encode, unavailable};
 use crate::tokens::Tokens;
@@ -51,6 +51,8 @@ const ROUNDS_AT_ONCE: usize = 8;
 const ENTERED_BYTES_AT_ONCE: usize = 2 << 20;
 /// etcd allows 128 operations in a transaction.
 const KEYS_AT_ONCE: usize = 100;
+/// And 1.5 MiB, while a receipt can have an eighth of the bytes of its round.
+const RECEIPTS_AT_ONCE: usize = 32;
 const RECEIPTS_PER_PAGE: i64 = 10_000;
 
 pub(crate) struct Keeper {
@@ -104,7 +106,22 @@ impl Keeper {
 
     /// Gives an etcd that is open each round of the store for which it has no receipt.
     pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
+        if !self.has(OPEN_KEY).await? {
+            self.open_if_older_than_ledger().await?;
+        }
         self.enter_missing(Retention::of(&self.limits).after_loss()).await
+    }
+
+    /// An etcd that has gone back to before the ledger began was never opened, but it was not emptied.
+    async fn open_if_older_than_ledger(&self) -> Result<(), ApiError> {
+        let oldest_mark = self.catalog.oldest_mark_before_loss().await.map_err(unavailable)?;
+        let Some((unix_milliseconds, has_mark)) = oldest_mark else { return Ok(()) };
+        let name_then = format!("{:016x}", unix_milliseconds << RANDOM_BITS);
+        if self.rounds_without_receipts().await?.first().is_some_and(|first| *first > name_then) {
+            let open = TxnOp::put(OPEN_KEY, BEHIND, None);
+            self.write(Txn::new().when([has_mark]).and_then([open])).await?;
+        }
+        Ok(())
     }
 
     async fn enter_missing(&self, retention: Retention) -> Result<(), ApiError> {
@@ -114,7 +131,7 @@ impl Keeper {
         let names = self.rounds_without_receipts().await?;
         let (count, mut changes) = (names.len(), self.enter_stored(names, retention).await?);
         changes.push(TxnOp::put(OPEN_KEY, if changes.len() < count { BEHIND } else { "" }, None));
-        for some in changes.chunks(KEYS_AT_ONCE) {
+        for some in changes.chunks(RECEIPTS_AT_ONCE) {
             self.write(Txn::new().when([is_open()]).and_then(some)).await?;
         }
         Ok(())
@@ -219,12 +236,13 @@ impl Keeper {
             return Ok(());
         }
         self.put(&name, &entries).await?;
-        self.catalog.leave_mark().await.map_err(unavailable)?;
+        let has_mark = self.catalog.leave_mark_as_fence().await.map_err(unavailable)?;
         self.ledger.shares.add(&shares::bytes_of(&entries));
         if self.has(OPEN_KEY).await? {
             let receipt = receipt_for(&name, &entries);
             self.enter(entries, Retention::of(&self.limits)).await?;
-            self.write(Txn::new().when([is_open()]).and_then([receipt])).await?;
+            // An etcd that has just gone back lacks the entries, and a receipt would hide them for good.
+            self.write(Txn::new().when([is_open(), has_mark]).and_then([receipt])).await?;
         }
         self.ledger.remove(round.id);
         Ok(())

@@ -35,6 +35,8 @@ const ROUND_BYTES: usize = 256 << 10;
 const ROUNDS_IN_MEMORY_MAX: usize = 16;
 /// Beyond this the oldest round is given up, since so many later queries have expired its own.
 const WAITING_ROUNDS_MAX: usize = 4096;
+/// A round's ID is its Unix time in milliseconds, followed by these.
+const RANDOM_BITS: u32 = 20;
 const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
@@ -98,7 +100,9 @@ impl Ledger {
     fn append(&self, json: &[u8]) {
         let rounds = &mut *self.rounds.lock().unwrap();
         // By their times, so that queries come back in about the order in which they are to expire.
-        let new_id = || RoundId(unix_milliseconds() << 20 | rand::random::<u64>() >> 44);
+        let new_id = || {
+            RoundId(unix_milliseconds() << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS))
+        };
         let (id, text) = rounds.open.get_or_insert_with(|| (new_id(), Vec::new()));
         self.spool.append(*id, json);
         text.extend(line_of(json));

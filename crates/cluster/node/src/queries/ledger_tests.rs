@@ -338,3 +338,20 @@ async fn a_rollback_gives_no_session_its_groups_back_and_hides_none_from_a_revoc
     tokens.revoke(&fay.token.id).await.unwrap();
     assert!(tokens.stops_work(&fay.token.id, "fay", 0).await.unwrap());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_that_goes_back_to_before_the_ledger_began_gets_its_entries() {
+    let node = Node::of_new_cluster().await;
+    let mut snapshot = node.snapshot().await;
+    snapshot.retain(|entry| !entry.key_str().unwrap().contains("/ledger-"));
+    let id = node.answer(&node.ask("done").await).await;
+    node.keeper.store_waiting().await.unwrap();
+    node.roll_back(&snapshot).await;
+    eventually(async || {
+        _ = node.keeper.catalog.check_etcd_now().await;
+        matches!(node.keeper.etcd.get(LOST_KEY).await, Ok(Some(_)))
+    })
+    .await;
+    node.keeper.catch_up().await.unwrap();
+    assert_eq!(node.state(id).await, Ok(QueryState::Done));
+}
