@@ -10,7 +10,7 @@ silence ended after an hour, and a run without a manifest did not exist. The bug
 | question | chosen | not chosen |
 |---|---|---|
 | Up to when must a forward flow know its runs? | The moment of the question. It waits for one save of each, and takes the newest length of its own run | The end of the asked length. No wait, but a customer of two seconds ago is missed, with `complete` |
-| A backward flow in a run whose start has expired | Incomplete if scouts take its sinks back to a register or a writable byte of the first checkpoint | Always incomplete without `--from`, as at first: a notice that always shows tells nothing. Only if some sink byte has no source: it misses a sum of an old and a new value. Asking the run's graph, which knows exactly: a cold flow would then differ from a linked one |
+| A backward flow in a run whose start has expired | Incomplete if [its graph says so](bugs/0.2.0/x12-a-linked-flow-replays.md). With no graph, if scouts take its sinks back to a register or a writable byte of the first checkpoint | Always incomplete without `--from`, as at first: a notice that always shows tells nothing. Only if some sink byte has no source: it misses a sum of an old and a new value |
 | When is a killed run over? | When somebody who has its spool's lock says so | An hour after a later run took its name, as at first: too long after a restart, and no proof beside a replica |
 | How does a folder show that its run is idle? | `.contrail-pulse`, 64 bytes that are rewritten five times a second | The absence of `interim`: a stopped or frozen recorder has none either |
 | A busy folder's last 30 s | Unsaved | Reading `interim`, whose chunks go a second later |

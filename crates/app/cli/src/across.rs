@@ -24,7 +24,6 @@ use crate::{
     local::{self, Local},
     many::{self, Labels, Run},
     output, progress,
-    sandbox::Sandbox,
     target::Target,
     words::counted,
 };
@@ -170,8 +169,14 @@ impl Site for Folders<'_> {
     }
 
     fn may_have_expired_sources(&self, id: RecordingId, query: &Query) -> anyhow::Result<bool> {
-        let sandbox = Sandbox { recording: &self.targets[&id].1, resources: &self.local.resources };
-        self.runtime.block_on(sandbox.may_have_expired_sources(query))
+        let ((target, recording), resources) = (&self.targets[&id], &self.local.resources);
+        self.runtime.block_on(async {
+            let engine =
+                resources.start(resources.config()?, recording, target.graph_store(recording))?;
+            let finding = engine.may_have_expired_sources(id, query, self.local.source()).await;
+            engine.shut_down().await;
+            finding.map_err(crate::local::explain)
+        })
     }
 
     /// Each may use all the cores, and all the memory.

@@ -114,7 +114,7 @@ pub(crate) struct Jobs {
 
 impl Local {
     pub(crate) fn source(&self) -> Source {
-        if self.cold { Source::Replay } else { Source::GraphIfLinked }
+        if self.cold || self.sequential { Source::Replay } else { Source::GraphIfLinked }
     }
 }
 

@@ -7,12 +7,10 @@ use std::path::Path;
 
 use anyhow::Context;
 use contrail_api::{Code, Crash, Variable};
-use contrail_engine::{
-    Admission, Config, Engine, FindExpiredSources, Inspection, InspectionError, Inspector, Site,
-};
+use contrail_engine::{Admission, Config, Engine, Inspection, InspectionError, Inspector, Site};
 use contrail_machine::{Address, InstructionCount, Span, Time};
 use contrail_node::{FindCrash, ListDecisions, LookUpCode, ReadVariable};
-use contrail_query::{Policy, Query};
+use contrail_query::Policy;
 use contrail_recording::{Check, ChunkHash, Recording};
 use serde::{Deserialize, Serialize};
 
@@ -119,10 +117,6 @@ impl Sandbox<'_> {
     /// What the guest's debug information says of each place.
     pub(crate) async fn codes(self, places: Vec<Address>) -> anyhow::Result<Vec<(Address, Code)>> {
         Ok(self.inspect_once(LookUpCode(places)).await?.0)
-    }
-
-    pub(crate) async fn may_have_expired_sources(self, query: &Query) -> anyhow::Result<bool> {
-        self.inspect_once(FindExpiredSources::new(self.recording, query).await?).await
     }
 
     /// Proves the whole recording sound. `progress` is told of each further count of instructions.

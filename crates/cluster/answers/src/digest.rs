@@ -47,6 +47,11 @@ struct Spelling {
     has_more: bool,
 }
 
+/// The SHA-256 of an answer whose text fits in memory.
+pub fn sha256_of(blocks: &[Block]) -> Result<String, Error> {
+    of_short_text(blocks, blocks.iter().map(|block| block.header().text_bytes).sum())
+}
+
 pub(crate) fn of_short_text(blocks: &[Block], text_bytes: u64) -> Result<String, Error> {
     Ok(hex::encode(Sha256::digest(short_text(blocks, text_bytes)?)))
 }

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use crate::beginning::Beginning;
-pub use crate::digest::HASHED_SETS_BYTES_MAX;
+pub use crate::digest::{HASHED_SETS_BYTES_MAX, sha256_of};
 pub use crate::notations::{Compact, Json};
 pub use crate::part_store::PartStore;
 pub use crate::reader::{PartMemory, Reader, Reservation};

@@ -250,7 +250,9 @@ fn prune_all(summaries: &[Summary], naming: link::Naming, stages: &Stages) -> Ve
             });
         }
     }
-    let prune = |at: usize| link::prune(&summaries[at], [&gathered[at][1], &chained[at]]).unwrap();
+    let prune = |at: usize| {
+        link::prune(&summaries[at], [&gathered[at][1], &chained[at]], Default::default()).unwrap()
+    };
     let pruned = in_parallel(count, |at| stages.time_all("5 drop dead", || prune(at)));
     stages.add("  of which transfers", 0.0, pruned.iter().map(|pruned| pruned[0].len()).sum());
     pruned

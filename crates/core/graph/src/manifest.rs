@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Raise this with any change to what is stored.
-pub const FORMAT_VERSION: u16 = 11;
+pub const FORMAT_VERSION: u16 = 12;
 /// A digest of what the taint rules answer on a fixed set of runs. `tests/rules.rs` computes it, so
 /// no change of the rules passes the tests without outdating the graphs that were made before.
 pub const RULES_VERSION: u64 = 0x2116_f695_e71e_1d64;

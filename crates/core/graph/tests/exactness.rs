@@ -180,7 +180,12 @@ fn write_segments(
             transferred = LiveSet::unpack(&misaligned(transferred.pack())[1..]).unwrap();
         }
         let chained = misaligned(transferred.cross_transfer(summary, &seeds[1..]).unwrap());
-        pruned.push(layout.prune(summary, [&marks[1..], &chained[1..]]).unwrap().map(misaligned));
+        pruned.push(
+            layout
+                .prune(summary, [&marks[1..], &chained[1..]], Default::default())
+                .unwrap()
+                .map(misaligned),
+        );
     }
     let (mut transfers, mut names) = (Transfers::default(), vec![Names::default(); shards]);
     let mut notes = Vec::new();
@@ -465,9 +470,10 @@ fn stages_refuse_what_belongs_to_another_epoch_or_attempt() {
     assert!(is_refused(transferred.cross_transfer(&summaries[1], &gathered[0][0])));
     let [late, early] =
         [1, 0].map(|at| transferred.cross_transfer(&summaries[at], &gathered[at][0]).unwrap());
-    assert!(is_refused(link::prune(&summaries[0], [&gathered[0][1], &late])));
-    let pruned = [(0, early), (1, late)]
-        .map(|(at, chained)| link::prune(&summaries[at], [&gathered[at][1], &chained]).unwrap());
+    assert!(is_refused(link::prune(&summaries[0], [&gathered[0][1], &late], Default::default())));
+    let pruned = [(0, early), (1, late)].map(|(at, chained)| {
+        link::prune(&summaries[at], [&gathered[at][1], &chained], Default::default()).unwrap()
+    });
     let pruned = pruned.each_ref().map(|[transfer, pruned]| [&transfer[..], pruned]);
 
     assert!(pruned.iter().any(|[_, pruned]| link::edges(pruned).unwrap() > 0));
@@ -522,7 +528,7 @@ fn segments_of_two_attempts_are_refused_though_they_adjoin() {
             let marks = live.cross(&link::extract(summary, 1, Naming::LiveExits)[0]).unwrap();
             let [seeds, marks] = link::gather_marks(summary, &[&marks]).unwrap();
             let chained = transferred.cross_transfer(summary, &seeds).unwrap();
-            link::prune(summary, [&marks, &chained]).unwrap()
+            link::prune(summary, [&marks, &chained], Default::default()).unwrap()
         }));
         let (mut transfers, mut names) = (Transfers::default(), Names::default());
         Vec::from_iter(pruned.iter().rev().enumerate().map(|(index, [transfer, pruned])| {

@@ -229,7 +229,7 @@ fn map(
         }
         (Stage::GatherMarks, marks) => bundle::pack(&link::gather_marks(&summary()?, marks)?),
         (Stage::DropDead, [gathered, chained]) => {
-            bundle::pack(&link::prune(&summary()?, [gathered, chained])?)
+            bundle::pack(&link::prune(&summary()?, [gathered, chained], job.layout.start)?)
         }
         (Stage::NameExits, [pruned, evaluated]) => {
             bundle::pack(&link::name_exits(pruned, evaluated)?)

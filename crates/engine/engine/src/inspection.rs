@@ -19,7 +19,12 @@ use contrail_recording::{Recording, RecordingId, Replay};
 use contrail_scheduler::{Admission, Failure, Host, OutputKind, QueryId, TaskError, read_manifest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 
-use crate::{Engine, FindExpiredSources, GraphState, Run, failure, jobs, stream::Followed};
+use crate::{
+    Engine, GraphState, Run,
+    expired_sources::{LookUpExpiredSources, ScoutExpiredSources},
+    failure, jobs,
+    stream::Followed,
+};
 
 /// Its findings must be a pure function of itself and the recording, since a second attempt goes on
 /// from the byte that the first had reached.
@@ -42,12 +47,12 @@ pub struct Inspector {
 /// All that a running inspection can reach.
 pub struct Site<'a, I> {
     pub recording: &'a Recording,
-    host: &'a dyn Host,
+    pub(crate) host: &'a dyn Host,
     inspection: PhantomData<I>,
 }
 
 #[derive(Debug)]
-pub struct InspectionError(TaskError);
+pub struct InspectionError(pub(crate) TaskError);
 
 /// The findings of some inspections, in order. Dropping it stops them.
 #[derive(Debug)]
@@ -73,7 +78,8 @@ pub struct HeldGraph {
 #[derive(Debug)]
 pub struct AsJson<T>(pub T);
 
-const OWN_INSPECTORS: &[Inspector] = &[Inspector::of::<FindExpiredSources>()];
+const OWN_INSPECTORS: &[Inspector] =
+    &[Inspector::of::<LookUpExpiredSources>(), Inspector::of::<ScoutExpiredSources>()];
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// An executor is not trusted, and must not make the front hold more than this.
 const FINDING_BYTES_MAX: usize = 8 << 20;

@@ -60,7 +60,6 @@ use object_store::ObjectStore;
 
 pub use crate::{
     child::{serve, serve_with},
-    expired_sources::FindExpiredSources,
     files::{graph_folder, temporary_folder},
     graph_reads::GraphStatistics,
     graph_state::GraphState,

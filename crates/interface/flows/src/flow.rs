@@ -8,7 +8,7 @@ use contrail_query::sets::{self, Block, Malformed};
 use contrail_query::{Range, Row, RunSet, canonical_text};
 use contrail_recording::RecordingId;
 
-use crate::{Outline, Scope};
+use crate::{Outline, Scope, Service};
 
 /// A stored flow numbers the fates by their places here, so add new ones only at the end.
 const FATES: [Fate; 11] = [
@@ -28,6 +28,8 @@ const FATES: [Fate; 11] = [
 const FIELD_BITS: u32 = 16;
 /// It comes after that of every part.
 const OUTLINE_SINK: u64 = 1 << (3 * FIELD_BITS);
+/// [`Flow::earlier_blocks`] tries both ways for so many services.
+const GUESSED_GAPS_MAX: usize = 10;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Flow {
@@ -85,7 +87,37 @@ impl Flow {
         Flow { direction: scope.direction, recordings, parts, gaps: Vec::new() }
     }
 
-    pub(crate) fn has_entered(&self, recording: RecordingId) -> bool {
+    /// `needs_expired` says of a service whether the flow may go on in its expired part.
+    pub(crate) fn set_gaps(&mut self, scope: &Scope, mut needs_expired: impl FnMut(usize) -> bool) {
+        self.gaps.clear();
+        for (place, &Service { recording, mut gaps, .. }) in scope.services.iter().enumerate() {
+            if self.has_entered(recording) {
+                gaps.expired_before.take_if(|_| !needs_expired(place));
+                self.gaps.extend((!gaps.is_empty()).then_some((recording, gaps)));
+            }
+        }
+    }
+
+    /// The blocks that an earlier attempt has stored, which `is_stored` recognises. A graph can rule out an
+    /// expired source where a replay cannot, so that attempt may have had other gaps.
+    pub fn earlier_blocks(
+        mut self,
+        scope: &Scope,
+        mut outline: Outline,
+        is_stored: impl Fn(&[Block]) -> bool,
+    ) -> Option<Vec<Block>> {
+        let may_need_expired =
+            |it: &&Service| it.gaps.expired_before.is_some() && self.has_entered(it.recording);
+        let choices = scope.services.iter().filter(may_need_expired).count().min(GUESSED_GAPS_MAX);
+        (0..1_u32 << choices).find_map(|guess| {
+            let mut bits = (0..choices).map(|bit| guess >> bit & 1 == 1);
+            self.set_gaps(scope, |_| bits.next().unwrap_or_default());
+            outline.gaps.clone_from(&self.gaps);
+            Some(self.to_blocks(scope, &outline)).filter(|blocks| is_stored(blocks))
+        })
+    }
+
+    fn has_entered(&self, recording: RecordingId) -> bool {
         self.recordings[0] == recording || self.parts.iter().any(|it| it.recording == recording)
     }
 

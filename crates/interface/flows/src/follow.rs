@@ -40,15 +40,6 @@ pub fn follow<S: Site>(site: &S, scope: &Scope, mut first_query: Query) -> Resul
     // The services whose expired parts the flow may go on in.
     let mut needs_expired = BTreeSet::new();
     for round in 1.. {
-        for Step { service, query } in &steps {
-            let Service { recording, gaps, .. } = scope.services[*service];
-            if gaps.expired_before.is_some()
-                && !needs_expired.contains(service)
-                && site.may_have_expired_sources(recording, query)?
-            {
-                needs_expired.insert(*service);
-            }
-        }
         let (is_about_outputs, mut arrivals) =
             (steps[0].query.observed == Observed::Outputs, Parts::default());
         let held = parts.memory_bytes()
@@ -69,6 +60,16 @@ pub fn follow<S: Site>(site: &S, scope: &Scope, mut first_query: Query) -> Resul
                 false => parts.add(service, Fate::NotFollowed, None, &new),
             }
         }
+        // This comes after the answers, which have waited for the graphs.
+        for Step { service, query } in &steps {
+            let Service { recording, gaps, .. } = scope.services[*service];
+            if gaps.expired_before.is_some()
+                && !needs_expired.contains(service)
+                && site.may_have_expired_sources(recording, query)?
+            {
+                needs_expired.insert(*service);
+            }
+        }
         steps.clear();
         for (key, runs) in arrivals.into_runs() {
             parts.add(key.service, Fate::Entered, None, &runs);
@@ -86,12 +87,7 @@ pub fn follow<S: Site>(site: &S, scope: &Scope, mut first_query: Query) -> Resul
         }
     }
     let mut flow = Flow::of(scope, parts.into_runs());
-    for (place, &Service { recording, mut gaps, .. }) in scope.services.iter().enumerate() {
-        gaps.expired_before.take_if(|_| !needs_expired.contains(&place));
-        if !gaps.is_empty() && flow.has_entered(recording) {
-            flow.gaps.push((recording, gaps));
-        }
-    }
+    flow.set_gaps(scope, |service| needs_expired.contains(&service));
     Ok(flow)
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use contrail_api::{Direction, Fate, KnownSpan, Lifetime};
+use contrail_api::{Big, Direction, Fate, Gaps, KnownSpan, Lifetime};
 use contrail_flows::{Demand, Flow, Outline, Scope, Service, Site, follow};
 use contrail_machine::InstructionCount;
 use contrail_query::sets::{self, Block};
@@ -485,6 +485,27 @@ fn a_flow_back_into_a_run_whose_start_has_expired_is_complete_only_from_what_tha
         };
         assert!(!is_complete_from(client, 0) && is_complete_from(client, asked_at));
         assert!(is_complete_from(echoed, 0));
+    }
+}
+
+#[test]
+fn a_flow_that_is_computed_again_finds_the_gaps_that_were_stored() {
+    let mut system = System::with_services(1);
+    let client = system.accept(0, "192.0.2.1:4000");
+    system.receive(client, b"echo", Route::to(client));
+    let site = Recorded::new(system.guests());
+    let gaps = Gaps { expired_before: Some(Big(1)), unsaved_after: None };
+    let own = Service { gaps, ..Service::new(site.0[0].1.id(), Range::ALL) };
+    let scope = Scope::new(Direction::Sources, Policy::Data, Range::ALL, own, []).unwrap();
+    let cleared = follow(&site, &scope, scope.first_query(Query::default()).unwrap()).unwrap();
+    let flows = [Flow { gaps: vec![(own.recording, gaps)], ..cleared.clone() }, cleared];
+    let outline = |flow: &Flow| Outline::of(flow, |id| site.open(id)).unwrap();
+    for [first, second] in [[&flows[0], &flows[1]], [&flows[1], &flows[0]]] {
+        let stored = first.to_blocks(&scope, &outline(first));
+        assert_ne!(second.to_blocks(&scope, &outline(second)), stored);
+        assert!(
+            second.clone().earlier_blocks(&scope, outline(second), |it| it == stored).is_some()
+        );
     }
 }
 

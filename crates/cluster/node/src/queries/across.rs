@@ -7,10 +7,10 @@
 
 use std::sync::{Arc, Mutex};
 
-use contrail_answers::Writer;
+use contrail_answers::{Writer, sha256_of};
 use contrail_api::{Across, AnswerSummary, ApiError, ErrorCode, QueryStatus};
 use contrail_catalog::UploadId;
-use contrail_engine::{Admission, Class, Engine, FindExpiredSources, QueryId, Run, Source};
+use contrail_engine::{Admission, Class, Engine, QueryId, Run, Source};
 use contrail_flows::{Outline, Scope, Site};
 use contrail_query::Query;
 use contrail_query::sets::Block;
@@ -124,11 +124,17 @@ impl Queries {
             runtime: Handle::current(),
             interest,
         };
+        let told = record.state.told_answer().and_then(|it| it.sha256.clone());
         let follow = move || {
             let Question { query, across, .. } = question;
             let scope = &across.as_ref().expect("the caller has checked").scope;
             let flow = contrail_flows::follow(&site, scope, query)?;
-            Ok::<_, Stop>(flow.to_blocks(scope, &Outline::of(&flow, |id| site.open(id))?))
+            let outline = Outline::of(&flow, |id| site.open(id))?;
+            let blocks = flow.to_blocks(scope, &outline);
+            let earlier = told.and_then(|told| {
+                flow.earlier_blocks(scope, outline, |it| sha256_of(it).is_ok_and(|it| it == told))
+            });
+            Ok::<_, Stop>(earlier.unwrap_or(blocks))
         };
         let crashed = |error| Stop::Failed(ApiError::new(ErrorCode::Crashed, error));
         for block in tokio::task::spawn_blocking(follow).await.map_err(crashed)?? {
@@ -222,12 +228,8 @@ impl Site for ClusterSite {
     }
 
     fn may_have_expired_sources(&self, id: RecordingId, query: &Query) -> Result<bool, Stop> {
-        let recording = self.open(id)?;
         self.block_on(async {
-            let inspection = [FindExpiredSources::new(&recording, query).await?];
-            drop(recording);
-            let findings = self.engine.inspect(id, query.policy, &inspection, Admission::Granted);
-            Ok(findings.await?.expect_next().await?)
+            Ok(self.engine.may_have_expired_sources(id, query, self.source).await?)
         })
     }
 

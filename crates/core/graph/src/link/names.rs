@@ -1,23 +1,27 @@
 //! The forward scan: what each live location holds at each cut, as a name in the graph.
+//!
+//! A link that begins after some of its run's inputs cannot know where those lie. So there, every location
+//! is taken to hold the first input byte. That is no query's source, but it marks all that
+//! [may draw on an expired input](crate::read::draws_on_expired).
 
 mod page;
 
 use std::{collections::BTreeMap, fmt};
 
-use contrail_machine::{InstructionCount, Span};
+use contrail_machine::{InstructionCount, MEMORY_END, Span};
 use contrail_summary::{empty_with_room, gallop};
 
 use self::page::{Scratch, prefetch_page};
 use super::{
     basis::Basis,
-    pieces::Piece,
+    pieces::{Name, Piece},
     shards::{Label, PAGE, Stretch, pages_of, put_pieces, take_pieces, take_stretches},
     threads::on_threads,
     transfer::pieces_within,
 };
 use crate::{
     Error,
-    coding::{Hash, deserialize, put_section, serialize, take_section},
+    coding::{Hash, deserialize, put_section, serialize, take_section, take_varint},
     error::ensure,
 };
 
@@ -36,13 +40,16 @@ pub struct Names {
     /// Of the pruned epochs that it has crossed.
     digest: Hash,
     regions: BTreeMap<u32, Box<Region>>,
+    /// Whether inputs came before its first epoch. Then a region that it lacks is [unknown](Region::unknown),
+    /// and not clean.
+    has_past: bool,
 }
 
 /// Clean and dead locations are in no piece.
 #[derive(Clone)]
 pub(super) struct Region {
     pages: [Vec<Piece>; REGION_PAGES],
-    /// How many pieces the pages have together. It is never 0 between epochs.
+    /// How many pieces the pages have together. Between epochs it is 0 only in names that have a past.
     len: usize,
 }
 
@@ -51,7 +58,7 @@ impl Names {
     /// [`super::name_exits`] made. Returns the names of the epoch's entries in the shard.
     pub fn cross(&mut self, mut exits: &[u8]) -> Result<Vec<u8>, Error> {
         let (label, basis) = (Label::take(&mut exits)?, Basis::take(&mut exits)?);
-        self.advance(label.span, basis)?;
+        self.advance(label.span, basis, take_varint(&mut exits)? > 0)?;
         let (mut stretches, mut entries) = (Vec::new(), label.encode());
         basis.put(&mut entries);
         take_stretches(&mut exits, &mut stretches)?;
@@ -63,25 +70,41 @@ impl Names {
 
     pub fn pack(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        put_section(&mut bytes, &serialize(&(self.at, self.digest)));
+        put_section(&mut bytes, &serialize(&(self.at, self.digest, self.known_regions())));
         put_pieces(&mut bytes, self.regions().flat_map(Region::pieces));
         bytes
     }
 
     pub fn unpack(mut bytes: &[u8]) -> Result<Names, Error> {
-        let (at, digest) = deserialize(take_section(&mut bytes)?)?;
-        let mut names = Names::empty(at, digest);
+        let (at, digest, known_regions) = deserialize(take_section(&mut bytes)?)?;
+        let mut names = Names::empty(at, digest, known_regions)?;
         names.replace(&[], &take_pieces(&mut bytes)?, 1, |pieces| pieces);
         Ok(names)
     }
 
     /// For a recording whose run's start may have expired.
     pub fn beginning_at(start: InstructionCount) -> Names {
-        Names::empty(start, Hash::default())
+        Names { at: start, ..Names::default() }
     }
 
-    pub(super) fn empty(at: InstructionCount, digest: Hash) -> Names {
-        Names { at, digest, regions: BTreeMap::new() }
+    /// Takes what [`Names::known_regions`] has given.
+    pub(super) fn empty(
+        at: InstructionCount,
+        digest: Hash,
+        known_regions: Option<Vec<u32>>,
+    ) -> Result<Names, Error> {
+        let (has_past, numbers) = (known_regions.is_some(), known_regions.unwrap_or_default());
+        ensure(
+            numbers.iter().all(|&number| number < MEMORY_END / REGION),
+            "a region cannot exist",
+        )?;
+        let regions = numbers.into_iter().map(|number| (number, Box::default())).collect();
+        Ok(Names { at, digest, regions, has_past })
+    }
+
+    /// The regions whose pieces say all that they hold. `None` stands for all.
+    pub(super) fn known_regions(&self) -> Option<Vec<u32>> {
+        self.has_past.then(|| self.regions.keys().copied().collect())
     }
 
     pub(super) fn at(&self) -> InstructionCount {
@@ -107,21 +130,37 @@ impl Names {
         self.regions.values().map(Box::as_ref)
     }
 
+    pub(super) fn knows_page(&self, number: u32) -> bool {
+        !self.has_past || self.regions.contains_key(&(number / REGION_PAGES as u32))
+    }
+
+    /// It must be one that it [knows](Names::knows_page).
     #[inline]
     pub(super) fn page(&self, number: u32) -> &[Piece] {
         let region = self.regions.get(&(number / REGION_PAGES as u32));
         region.map_or(&[], |region| &region.pages[number as usize % REGION_PAGES])
     }
 
-    pub(super) fn advance(&mut self, epoch: Span, basis: Basis) -> Result<(), Error> {
+    pub(super) fn advance(
+        &mut self,
+        epoch: Span,
+        basis: Basis,
+        follows_inputs: bool,
+    ) -> Result<(), Error> {
         ensure(epoch.start == self.at, "the epochs are out of order")?;
         ensure(basis.before == self.digest, "the names are those of another attempt")?;
+        self.has_past |= follows_inputs && self.digest == Hash::default();
         (self.at, self.digest) = (epoch.end, basis.after);
         Ok(())
     }
 
     /// The pieces of the slots whose locations are `used`. No stretch spans two pages.
-    pub(super) fn look_up(&self, used: &[Stretch], threads: usize) -> Vec<Piece> {
+    pub(super) fn look_up(&mut self, used: &[Stretch], threads: usize) -> Vec<Piece> {
+        if self.has_past {
+            for number in pages_of(used).map(|page| page[0].start / REGION) {
+                self.regions.entry(number).or_insert_with(|| Region::unknown(number));
+            }
+        }
         let parts = used.chunks(used.len().div_ceil(threads).max(1)).enumerate();
         let look_up_part = |(index, part): (usize, &[Stretch])| {
             // The first part's vector takes in the others.
@@ -162,7 +201,9 @@ impl Names {
             done = (number + 1) * REGION;
             let own;
             (own, retired) = retired.split_at(gallop(retired, |stretch| stretch.start < done));
-            tasks.push((number, self.regions.remove(&number).unwrap_or_default(), own, exits));
+            let unknown = || self.has_past.then(|| Region::unknown(number));
+            let region = self.regions.remove(&number).or_else(unknown);
+            tasks.push((number, region.unwrap_or_default(), own, exits));
         }
         let changed =
             on_threads(threads, tasks.into_iter(), |(number, mut region, retired, exits)| {
@@ -170,11 +211,20 @@ impl Names {
                 region.replace(retired, &resolve(pieces_within(exits, &[locations])));
                 (number, region)
             });
-        self.regions.extend(changed.into_iter().filter(|(_, region)| region.len > 0));
+        self.regions
+            .extend(changed.into_iter().filter(|(_, region)| self.has_past || region.len > 0));
     }
 }
 
 impl Region {
+    fn unknown(number: u32) -> Box<Region> {
+        let pages = std::array::from_fn(|page| {
+            let start = number * REGION + page as u32 * PAGE;
+            vec![Piece::new(start..start + PAGE, Name::single(0), false)]
+        });
+        Box::new(Region { pages, len: REGION_PAGES })
+    }
+
     pub(super) fn len(&self) -> usize {
         self.len
     }

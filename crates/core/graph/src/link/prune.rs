@@ -12,7 +12,10 @@ use super::{
     pruned::{
         EXPORTED, Header, LASTS, Pruned, SHARED, SLOTS, UNIONS, USED, encode_events, numbers,
     },
-    shards::{Stretch, StretchEncoder, append, by_page, pages_of, put_pieces, shard_of, unite},
+    shards::{
+        Stretch, StretchEncoder, append, by_page, pages_of, put_pieces, put_stretches, shard_of,
+        take_stretches, unite,
+    },
     transfer::{Transfer, number_slots, pieces_within},
     vertices::{VertexSorter, Vertices, for_each_port_in, runs_of, vertices_among},
 };
@@ -63,8 +66,20 @@ pub(super) struct Kept {
 
 impl Layout {
     /// See [`super::prune`].
-    pub fn prune(&self, summary: &Summary, marks: [&[u8]; 2]) -> Result<[Vec<u8>; 2], Error> {
-        let marks = Marks::decode(summary.span, marks)?;
+    pub fn prune(
+        &self,
+        summary: &Summary,
+        marks: [&[u8]; 2],
+        link_start: InstructionCount,
+    ) -> Result<[Vec<u8>; 2], Error> {
+        let (mut marks, retired) = (Marks::decode(summary.span, marks)?, &mut Vec::new());
+        // Where the start is unknown, even a location that nothing reads may have a name when it is written.
+        if link_start.0 > 0 {
+            *retired = retire_too(&marks.retired, &marks.read_exits)?;
+            marks.retired = retired.iter().map(Vec::as_slice).collect();
+            marks.retired_from_transfers =
+                unite([&marks.retired_from_transfers, marks.transferred_exits].concat());
+        }
         let live_exits = &unite([&marks.read_exits, marks.transferred_exits].concat());
         let names_serve_from = (marks.naming == Naming::EveryExit).then_some(summary.span.end);
         let mut kept = self.keep(summary, live_exits, names_serve_from);
@@ -366,6 +381,18 @@ fn used_again(flags: u8) -> u8 {
 #[inline]
 fn most_keys_in_name(run: Run) -> u64 {
     if run.start < UNIONS { Name::MOST_KEYS } else { 1 }
+}
+
+/// Adds each shard's part of `more` to its coded stretches.
+fn retire_too(retired: &[&[u8]], more: &[Stretch]) -> Result<Vec<Vec<u8>>, Error> {
+    let add = |(shard, mut coded): (usize, &[u8])| {
+        let (mut stretches, mut bytes) = (Vec::new(), Vec::new());
+        take_stretches(&mut coded, &mut stretches)?;
+        stretches.extend(more.iter().filter(|it| shard_of(it.start, retired.len()) == shard));
+        put_stretches(&mut bytes, &unite(stretches));
+        Ok(bytes)
+    };
+    retired.iter().copied().enumerate().map(add).collect()
 }
 
 /// Codes [`Pruned::entries`] and [`Pruned::pages`].

@@ -21,6 +21,7 @@ use crate::{
     Error,
     coding::{deserialize, put_varint, serialize, take_array, take_section, take_varint},
     error::ensure,
+    events::INPUTS,
     keys::{LASTING, LISTS, Run, TIER_SHIFT, normalize},
 };
 
@@ -77,7 +78,7 @@ impl Transfers {
         let (header, first_node) = (&transfer.header, self.next_node);
         let basis = Basis::new(self.names.digest(), header.digest);
         ensure(first_node + header.numbers < LISTS, "the graph has too many nodes")?;
-        self.names.advance(header.span, basis)?;
+        self.names.advance(header.span, basis, header.positions[INPUTS] > 0)?;
         self.next_node += header.numbers;
         let pieces = self.names.look_up(transfer.used, threads);
         let slots = Slots::new(&pieces);
@@ -113,6 +114,7 @@ pub fn name_exits(pruned: &[u8], evaluated: &[u8]) -> Result<Vec<Vec<u8>>, Error
     let share = |(shard, exits): (usize, PieceEncoder)| {
         let mut bytes = Label { span: header.span, shard, of }.encode();
         evaluated.basis.put(&mut bytes);
+        put_varint(&mut bytes, header.positions[INPUTS]);
         bytes.extend_from_slice(take_section(&mut entries)?);
         exits.finish(&mut bytes);
         Ok(bytes)

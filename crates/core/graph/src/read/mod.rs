@@ -7,6 +7,7 @@ mod ancestors;
 mod dense;
 mod descendants;
 mod event_starts;
+mod expired;
 mod gather;
 mod grouped;
 mod held;
@@ -27,6 +28,7 @@ use std::{io, ops::Range, rc::Rc};
 
 use contrail_machine::Span;
 use contrail_query::{Grain, Observed, Policy, Query};
+pub use expired::draws_on_expired;
 pub use held::{Held, held};
 pub use plan::{Extent, Part, Strategy, plan, plan_question};
 pub use route::{Holders, Route, Stay, holders, route};

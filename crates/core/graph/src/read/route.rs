@@ -74,12 +74,12 @@ struct Path {
 
 /// The block of records that was last looked in.
 #[derive(Default)]
-struct Cursor {
+pub(super) struct Cursor {
     heads: Option<(Table, Run)>,
     records: Records,
 }
 
-const STORE_BYTES: usize = 8 << 20;
+pub(super) const STORE_BYTES: usize = 8 << 20;
 const BLOCKS_AHEAD: usize = 8;
 /// These bound the memory at some hundred megabytes, and the route at about one.
 const EDGES_MAX: usize = 1 << 23;
@@ -273,7 +273,7 @@ fn find_stays(store: &mut Store<'_>, path: &Path) -> Result<Route, Error> {
 
 impl Cursor {
     /// The record that covers `key`. The blocks before its own are read ahead.
-    fn find(
+    pub(super) fn find(
         &mut self,
         store: &mut Store<'_>,
         table: Table,

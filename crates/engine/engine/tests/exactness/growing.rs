@@ -20,7 +20,7 @@ use contrail_engine::{
 };
 use contrail_machine::InstructionCount;
 use contrail_oracle::Plan;
-use contrail_query::{Observed, Policy, Query, Range, canonical_text};
+use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{
     Error, Lineage, MANIFEST_NAME, Messages, Notice, Options, Recording, RecordingId, Retention,
     RetentionOrder, Saving, Side, TrafficReader, record, record_and_save,
@@ -119,6 +119,26 @@ impl Run {
 
     fn last(&self) -> &Recording {
         self.lengths.last().unwrap()
+    }
+
+    async fn last_without_checkpoints(&self) -> Arc<Run> {
+        let (last, store) = (self.last(), Arc::new(InMemory::new()));
+        let mut chunks = last.manifest().chunks();
+        chunks.retain(|chunk| !last.manifest().checkpoint_chunks().contains(chunk));
+        for name in chunks.iter().map(|chunk| chunk.name()).chain([MANIFEST_NAME.into()]) {
+            let object = last.store().get(&name.as_str().into()).await.unwrap();
+            store.put(&name.into(), object.bytes().await.unwrap().into()).await.unwrap();
+        }
+        let (discards, stale_tips, is_catalog_away) = Default::default();
+        Arc::new(Run {
+            guest: self.guest.clone(),
+            lengths: vec![Recording::open(store).await.unwrap()],
+            graphs: self.graphs.clone(),
+            tip: self.tip.clone(),
+            discards,
+            stale_tips,
+            is_catalog_away,
+        })
     }
 
     /// Publishes one tip after another, and deletes at once what those make needless.
@@ -505,6 +525,47 @@ async fn a_stream_answers_each_length_from_its_own_start_whatever_it_still_has_b
             let reads_graph = check(&engine, length, &Query::default()).await;
             assert!(reads_graph || length.id() != run.last().id());
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_graph_tells_with_no_replay_whether_an_output_has_expired_sources() {
+    // For each way of linking, how many outputs were cleared, and how many did have such a source.
+    let mut counts = [[0; 2]; 3];
+    for (number, (_, run)) in runs_that_lose_inputs().enumerate() {
+        let (engine, last, way) = (run.start(config(2, Some(300))), run.last(), number % 3);
+        // One follower has been there all along, and another begins when the start has gone.
+        let first = [0, run.lengths.len() - 2, run.lengths.len()][way];
+        for length in &run.lengths[first..] {
+            let goal = Goal { kept_from: length.span().start, ..goal(length) };
+            run.link_as_stream(&run.start(config(2, Some(300))), goal).await;
+        }
+        if way == 2 {
+            link(&engine, last, STREAM.policy).await;
+        }
+        let unable_to_replay = run.last_without_checkpoints().await.start(config(2, None));
+        let all = Query { policy: STREAM.policy, grain: Grain::Event, ..Query::default() };
+        let rows = contrail_oracle::rows(&all, |pass| _ = run.guest.run(pass));
+        for output in (last.start().outputs..last.facts().outputs).rev().take(20) {
+            let term = Term { events: Range::only(output), ..Term::EVERYTHING };
+            let query = Query { sinks: Selector { terms: vec![term] }, ..all.clone() };
+            let ask = async |engine: &Engine, source| {
+                engine.may_have_expired_sources(last.id(), &query, source).await.unwrap()
+            };
+            let row = rows.iter().find(|row| row.sink == output);
+            let truth = row.is_some_and(|row| row.sources[0].first < last.start().inputs);
+            let linked = ask(&unable_to_replay, Source::GraphIfLinked).await;
+            let cold = ask(&engine, Source::Replay).await;
+            assert!(
+                [truth, linked, cold].is_sorted(),
+                "{number}, {output}: {truth} {linked} {cold}"
+            );
+            counts[way][usize::from(truth)] += usize::from(truth == linked);
+        }
+        if number >= 9 && counts.as_flattened().iter().all(|&count| count > 0) {
+            return;
+        }
+        assert!(number < 200, "{counts:?}");
     }
 }
 

@@ -151,8 +151,9 @@ impl Follower {
 
     /// The names say nothing of what the epochs after them have written.
     fn clean_words(&self, page: u32) -> PageWords {
-        let mut words = [u64::MAX; _];
-        for piece in self.naming.namer.chain.names.page(page) {
+        let names = &self.naming.namer.chain.names;
+        let mut words = [if names.knows_page(page) { u64::MAX } else { 0 }; _];
+        for piece in names.page(page) {
             remove_words(&mut words, piece.start..piece.end());
         }
         let (start, end) = (page * PAGE, (page + 1) * PAGE);

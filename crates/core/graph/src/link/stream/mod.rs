@@ -90,13 +90,8 @@ impl Layout {
         let note =
             self.write_evaluated([transfer, pruned], &named.evaluated, &[], prefix, objects)?;
         let (basis, segment): (Basis, Segment) = deserialize(&note)?;
-        let snapshot = named.has_snapshot().then(|| {
-            self.store_snapshot(
-                segment.span.end,
-                &named.snapshot,
-                &format!("{prefix}/names"),
-                objects,
-            )
+        let snapshot = named.snapshot.as_ref().map(|snapshot| {
+            self.store_snapshot(segment.span.end, snapshot, &format!("{prefix}/names"), objects)
         });
         Ok(Written { basis, segment, snapshot: snapshot.transpose()? })
     }

@@ -38,12 +38,12 @@ pub(super) struct LogLength {
 #[derive(Clone, Debug)]
 pub struct Named {
     pub(super) evaluated: Evaluated<'static>,
-    /// Of the names at the epoch's end, in parts. It has none if no snapshot is due.
-    pub(super) snapshot: Vec<Vec<u8>>,
+    /// Of the names at the epoch's end, if a snapshot is due.
+    pub(super) snapshot: Option<snapshot::Encoded>,
 }
 
 impl Namer {
-    /// For a run whose earlier part is not kept. What a location holds there has no source.
+    /// For a run whose earlier part is not kept.
     pub fn starting_at(start: InstructionCount) -> Namer {
         let chain = Transfers::beginning_at(start);
         // Resuming reads the log from a snapshot or from 0, so here the first epoch needs a snapshot.
@@ -71,18 +71,18 @@ impl Namer {
         let most_records = CHANGES_PER_SNAPSHOT_RECORD * self.chain.names.len();
         let is_due = self.log.segments >= MOST_SEGMENTS_BEFORE_SNAPSHOT
             || self.log.records >= most_records.max(LEAST_CHANGES_BEFORE_SNAPSHOT);
-        let snapshot = if is_due { self.take_snapshot(threads) } else { Vec::new() };
+        let snapshot = is_due.then(|| self.take_snapshot(threads));
         Ok(Named { evaluated, snapshot })
     }
 
     /// Adds a snapshot to the epoch that was named last, as is wise before the stream is put aside.
     pub fn add_snapshot(&mut self, last: &mut Named) -> Result<(), Error> {
         ensure(last.evaluated.basis.after == self.chain.names.digest(), "the names have moved on")?;
-        last.snapshot = self.take_snapshot(1);
+        last.snapshot = Some(self.take_snapshot(1));
         Ok(())
     }
 
-    fn take_snapshot(&mut self, threads: usize) -> Vec<Vec<u8>> {
+    fn take_snapshot(&mut self, threads: usize) -> snapshot::Encoded {
         self.log = LogLength::default();
         snapshot::encode(&self.chain.names, threads)
     }
@@ -90,6 +90,6 @@ impl Namer {
 
 impl Named {
     pub fn has_snapshot(&self) -> bool {
-        !self.snapshot.is_empty()
+        self.snapshot.is_some()
     }
 }

@@ -3,7 +3,7 @@
 //! The step itself reads and writes plain arrays in place. Packing and unpacking need no order, so
 //! other threads can do them.
 
-use super::Named;
+use super::{Named, snapshot::Encoded};
 use crate::{
     Error,
     coding::{deserialize, put_section, serialize, take_section},
@@ -60,7 +60,10 @@ impl Named {
         put_pieces(&mut bytes, slots.iter().copied());
         let tainted = (0..).zip(&**carried).filter(|(_, name)| **name != Name::CLEAN);
         put_pieces(&mut bytes, tainted.map(|(at, &name)| Piece::new(at..at + 1, name, false)));
-        self.snapshot.iter().for_each(|part| put_section(&mut bytes, part));
+        if let Some(Encoded { parts, known_regions }) = &self.snapshot {
+            put_section(&mut bytes, &serialize(known_regions));
+            parts.iter().for_each(|part| put_section(&mut bytes, part));
+        }
         bytes
     }
 
@@ -69,9 +72,13 @@ impl Named {
             deserialize(take_section(&mut bytes)?)?;
         let (slots, mut carried) = (take_pieces(&mut bytes)?.into(), vec![Name::CLEAN; count]);
         take_pieces(&mut bytes)?.iter().for_each(|it| carried[it.start as usize] = it.name);
-        let mut snapshot = Vec::new();
-        while !bytes.is_empty() {
-            snapshot.push(take_section(&mut bytes)?.to_vec());
+        let mut snapshot = None;
+        if !bytes.is_empty() {
+            let (known_regions, mut parts) = (deserialize(take_section(&mut bytes)?)?, Vec::new());
+            while !bytes.is_empty() {
+                parts.push(take_section(&mut bytes)?.to_vec());
+            }
+            snapshot = Some(Encoded { parts, known_regions });
         }
         let evaluated = Evaluated { basis, first_node, slots, carried: carried.into() };
         Ok(Named { evaluated, snapshot })

@@ -38,8 +38,15 @@ const BATCH_BYTES_MAX: u32 = 32 << 20;
 pub(super) struct Snapshot {
     pub(super) at: InstructionCount,
     pub(super) folder: Folder,
-    /// Lists the parts.
+    /// Lists the parts, and the [known regions](Names::known_regions).
     table: Stored,
+}
+
+/// A snapshot that is not stored yet.
+#[derive(Clone, Debug)]
+pub(super) struct Encoded {
+    pub(super) parts: Vec<Vec<u8>>,
+    pub(super) known_regions: Option<Vec<u32>>,
 }
 
 /// Makes the names again from what is stored, which it does not trust.
@@ -52,8 +59,7 @@ struct Restorer {
     added: Vec<Piece>,
 }
 
-/// At least one part.
-pub(super) fn encode(names: &Names, threads: usize) -> Vec<Vec<u8>> {
+pub(super) fn encode(names: &Names, threads: usize) -> Encoded {
     let (mut parts, mut open, mut pieces) = (Vec::new(), Vec::new(), 0);
     for region in names.regions() {
         open.push(region);
@@ -63,27 +69,28 @@ pub(super) fn encode(names: &Names, threads: usize) -> Vec<Vec<u8>> {
             pieces = 0;
         }
     }
-    on_threads(threads, parts.into_iter().chain([open]), |regions| {
+    let parts = on_threads(threads, parts.into_iter().chain([open]), |regions| {
         let mut series = SeriesEncoder::new([0; TIERS], PIECE_BLOCK_BYTES);
         for piece in regions.into_iter().flat_map(|region| region.pieces()) {
             let head = piece.head();
             series.push(Head { start: STREAMED + head.start, ..head }, &[piece.name.run()]);
         }
         series.finish()
-    })
+    });
+    Encoded { parts, known_regions: names.known_regions() }
 }
 
 impl Layout {
     pub(super) fn store_snapshot(
         &self,
         at: InstructionCount,
-        parts: &[Vec<u8>],
+        Encoded { parts, known_regions }: &Encoded,
         prefix: &str,
         objects: &dyn Objects,
     ) -> Result<Snapshot, Error> {
         let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);
         let parts = parts.iter().map(|part| folder.add(part)).collect::<Result<Vec<_>, _>>()?;
-        let table = folder.add(&serialize(&parts))?;
+        let table = folder.add(&serialize(&(parts, known_regions)))?;
         Ok(Snapshot { at, table, folder: folder.finish()? })
     }
 }
@@ -104,7 +111,7 @@ impl Namer {
         let next_node = segments.last().map_or(0, |last| last.nodes.end);
         let next_input = segments.last().map_or(0, |last| last.positions(INPUTS).end);
         let mut restorer = Restorer {
-            names: Names::empty(end, tip.digest),
+            names: Names::empty(end, tip.digest, None)?,
             keys: [Run::at(0, next_input), Run::at(LASTING, next_node)],
             memory_bytes,
             retired: Vec::new(),
@@ -113,7 +120,9 @@ impl Namer {
         if let Some(Snapshot { folder, table, .. }) = &tip.snapshot {
             let mut parts = Vec::<Stored>::new();
             visit_stored(&[(folder, *table)], objects, memory_bytes, |table| {
-                deserialize(table).map(|listed| parts = listed)
+                let known_regions;
+                (parts, known_regions) = deserialize(table)?;
+                Names::empty(end, tip.digest, known_regions).map(|names| restorer.names = names)
             })?;
             let parts = Vec::from_iter(parts.into_iter().map(|part| (folder, part)));
             visit_stored(&parts, objects, memory_bytes, |part| restorer.apply(part).map(drop))?;
