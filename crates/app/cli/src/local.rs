@@ -1,26 +1,19 @@
 //! Answering a query on this machine.
 
-use std::{
-    fmt::Display, num::NonZeroUsize, ops::ControlFlow, path::PathBuf, sync::Arc, time::Duration,
-};
+use std::{fmt::Display, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
 use contrail_engine::{
     Config, Engine, Failure, Monitor, Progress, QueryId, Source, Statistics, Trust,
 };
-use contrail_oracle::Plan;
 use contrail_query::Query;
 use contrail_recording::Recording;
 use indicatif::ProgressBar;
 use object_store::ObjectStore;
 
-use crate::{
-    executor, exit::bad_input, files, progress, remote::DeliverBlocks, target::Deliver, values,
-};
+use crate::{executor, exit::bad_input, files, progress, remote::DeliverBlocks, values};
 
-/// What `--memory` sets aside, beside the sequential pass, for code, threads and output.
-const PROGRAM_BYTES: u64 = 32 << 20;
 /// `--jobs` may pass the machine's cores up to this. Many more would only make work of scheduling.
 const JOBS_ALWAYS_ALLOWED: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
@@ -52,9 +45,8 @@ pub(crate) struct Question<'a> {
 pub(crate) struct Local {
     /// Use the plain single-threaded pass, against which the engine is checked
     // It gains an answer that owes nothing to the engine, so turn it on only to check one. No gain
-    // in speed was measured. Off by default, since it interprets on one core, outside the sandbox
-    // (`journal/bugs/s12-commands-replay-unsandboxed.md`). On a busy machine, an early version
-    // took 6 to 13 s for 1e9 instructions of routing under `copy` or `data`
+    // in speed was measured. Off by default, since it interprets on one core. On a busy machine,
+    // an early version took 6 to 13 s for 1e9 instructions of routing under `copy` or `data`
     // (`journal/bench-oracle.md`).
     #[arg(long)]
     pub(crate) sequential: bool,
@@ -139,27 +131,6 @@ impl Resources {
         Allowance { beside_the_engine: all / ALLOWANCE_DIVISOR, afterwards: all / 2 }
     }
 
-    pub(crate) async fn run_sequential(
-        &self,
-        recording: &Recording,
-        query: &Query,
-        deliver: Deliver<'_>,
-    ) -> anyhow::Result<()> {
-        let plan = Plan::new(recording, query).await?;
-        let bar = progress::bar("tracing", Some(plan.span().len()));
-        let mut delivered = Ok(());
-        let outcome =
-            plan.run(self.memory_bytes().saturating_sub(PROGRAM_BYTES), &mut |rows, done| {
-                bar.set_position(done);
-                delivered = deliver(rows);
-                if delivered.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            });
-        match outcome {
-            Err(contrail_oracle::Error::OverBudget(error)) => Err(over_budget(error)),
-            other => other.map_err(Into::into).and(delivered),
-        }
-    }
-
     pub(crate) async fn run_engine(
         &self,
         question: Question<'_>,
@@ -210,7 +181,7 @@ impl Resources {
         })
     }
 
-    fn memory_bytes(&self) -> u64 {
+    pub(crate) fn memory_bytes(&self) -> u64 {
         self.memory.map_or_else(|| free_memory_bytes() / 4 * 3, |size| size.as_u64())
     }
 }

@@ -35,6 +35,7 @@ mod pulse;
 mod recording_folder;
 mod remote;
 mod sandbox;
+mod sequential;
 mod signals;
 mod spooling;
 mod story;

@@ -7,7 +7,9 @@ use std::path::Path;
 
 use anyhow::Context;
 use contrail_api::{Code, Crash, Variable};
-use contrail_engine::{Admission, Config, Engine, Inspection, InspectionError, Inspector, Site};
+use contrail_engine::{
+    Admission, Config, Engine, Findings, Inspection, InspectionError, Inspector, Site, Statistics,
+};
 use contrail_machine::{Address, InstructionCount, Span, Time};
 use contrail_node::{FindCrash, ListDecisions, LookUpCode, ReadVariable};
 use contrail_query::Policy;
@@ -18,10 +20,16 @@ use crate::{
     exit::bad_input,
     local::{self, Resources},
     pair_file::PairFile,
+    sequential::SequentialPass,
     words,
 };
 
-pub(crate) const INSPECTORS: &[Inspector] = &[Inspector::of::<Verify>(), Inspector::of::<Remake>()];
+pub(crate) const INSPECTORS: &[Inspector] = &[
+    Inspector::of::<Verify>(),
+    Inspector::of::<Remake>(),
+    Inspector::of::<Replay>(),
+    Inspector::of::<SequentialPass>(),
+];
 
 #[derive(Clone, Copy)]
 pub(crate) struct Sandbox<'a> {
@@ -40,6 +48,19 @@ impl Inspection for Verify {
     fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
         site.recording.run_check(self.0)?;
         site.report(&self.0.instructions())
+    }
+}
+
+/// Replays the span plainly. It has no findings.
+#[derive(Serialize, Deserialize)]
+struct Replay(Span);
+
+impl Inspection for Replay {
+    const NAME: &str = "replay";
+    type Finding = ();
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        Ok(site.replay_to(self.0.start)?.run_plainly(self.0.end, &mut ())?)
     }
 }
 
@@ -130,6 +151,13 @@ impl Sandbox<'_> {
         .await
     }
 
+    pub(crate) async fn replay(self, span: Span) -> anyhow::Result<Statistics> {
+        self.with_findings(&[Replay(span)], async |findings| {
+            findings.finish().await.map_err(local::explain)
+        })
+        .await
+    }
+
     async fn inspect_once<I: Inspection>(self, inspection: I) -> anyhow::Result<I::Finding> {
         let mut only = None;
         self.inspect(&[inspection], 1, |finding| {
@@ -140,26 +168,36 @@ impl Sandbox<'_> {
         Ok(only.expect("one finding was taken"))
     }
 
-    /// The engine has ended when this returns, so that a query can have its memory.
     async fn inspect<I: Inspection>(
         self,
         inspections: &[I],
         findings: u64,
         mut take: impl FnMut(I::Finding) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        let read = async |mut run: Findings<I>| {
+            for _ in 0..findings {
+                take(run.expect_next().await.map_err(local::explain)?)?;
+            }
+            Ok(())
+        };
+        self.with_findings(inspections, read).await.map(drop)
+    }
+
+    /// The engine has ended when this returns, so that a query can have its memory.
+    pub(crate) async fn with_findings<I: Inspection>(
+        self,
+        inspections: &[I],
+        read: impl AsyncFnOnce(Findings<I>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Statistics> {
         let config = Config { cache: None, ..self.resources.config()? };
         let engine = Engine::local(config, self.recording.clone(), None)?;
         let work = async {
             // None of these uses summaries, so any policy serves.
             let run =
                 engine.inspect(self.recording.id(), Policy::Table, inspections, Admission::Ask);
-            let mut run = run.await.map_err(local::explain)?;
-            for _ in 0..findings {
-                take(run.expect_next().await.map_err(local::explain)?)?;
-            }
-            Ok(())
+            read(run.await.map_err(local::explain)?).await
         };
-        let outcome = work.await;
+        let outcome = work.await.map(|()| engine.statistics());
         engine.shut_down().await;
         outcome
     }

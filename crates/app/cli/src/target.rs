@@ -19,6 +19,7 @@ use crate::{
     pulse,
     recording_folder::has_recording,
     remote::{self, DeliverBlocks},
+    sandbox::Sandbox,
 };
 
 #[derive(Debug, clap::Args)]
@@ -161,7 +162,8 @@ impl Target {
         local: &Local,
         deliver: Deliver<'_>,
     ) -> anyhow::Result<()> {
-        local.resources.run_sequential(&self.open().await?, query, deliver).await
+        let sandbox = Sandbox { recording: &self.open().await?, resources: &local.resources };
+        sandbox.run_sequential(query, deliver).await.map(drop)
     }
 
     /// Returns without an error only once the whole answer has been delivered.

@@ -242,6 +242,12 @@ impl<I> Findings<I> {
         Findings { run, text: BytesMut::new(), inspection: PhantomData }
     }
 
+    /// Waits until the tasks have ended, and so are in the engine's statistics.
+    pub async fn finish(mut self) -> Result<(), Failure> {
+        while self.run.next_findings().await?.is_some() {}
+        Ok(())
+    }
+
     pub(crate) async fn decode_next<T: DeserializeOwned>(
         &mut self,
         admit: impl Fn(usize) -> Result<(), Failure>,

@@ -69,7 +69,7 @@ impl<'a> Plan<'a> {
             RefCell::new(Batch { rows: Vec::new(), runs: 0, done: 0, is_closed: false, report });
         let mut add = |row| batch.borrow_mut().add(row);
         let mut pass = Pass::new(self.query, budget_bytes, &mut add);
-        // This runs in no sandbox, so even the way to the start is interpreted, and not native code.
+        // Even the way to the start is interpreted, so that the answer owes nothing to native code.
         let checkpoint = self.recording.checkpoints().into_iter().rfind(|&at| at <= start);
         let mut replay =
             self.recording.replay_from(checkpoint.unwrap_or_default(), Memory::new()?)?;

@@ -12,8 +12,8 @@ use std::{
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use contrail_engine::{Source, Statistics};
-use contrail_machine::{Memory, Span};
+use contrail_engine::Source;
+use contrail_machine::Span;
 use contrail_oracle::Plan;
 use contrail_query::sets::{Block, Spelling};
 use contrail_query::{Query, Range, Row, Selector, Term, canonical_text};
@@ -26,6 +26,7 @@ use super::query::read_query;
 use crate::{
     local::{Question, Resources},
     output,
+    sandbox::Sandbox,
     target::Target,
     words::counted,
 };
@@ -144,19 +145,17 @@ async fn measure(
     span: Span,
     resources: &Resources,
 ) -> anyhow::Result<Measurement> {
-    let (mut count, mut hasher, mut engine) = (0, Sha256::new(), Statistics::default());
+    let (mut count, mut hasher, sandbox) = (0, Sha256::new(), Sandbox { recording, resources });
     let started = Instant::now();
-    match way {
-        Way::Replay => {
-            recording.replay_from(span.start, Memory::new()?)?.run_plainly(span.end, &mut ())?
-        }
+    let engine = match way {
+        Way::Replay => sandbox.replay(span).await?,
         Way::Oracle => {
             let mut deliver = |rows: &[Row]| {
                 count += rows.len() as u64;
                 hasher.update(canonical_text(rows));
                 Ok(())
             };
-            resources.run_sequential(recording, query, &mut deliver).await?;
+            sandbox.run_sequential(query, &mut deliver).await?
         }
         Way::Engine => {
             let question = Question { recording, query, source: Source::Replay };
@@ -165,9 +164,9 @@ async fn measure(
                 count += if block.header().continues { 0 } else { block.header().rows };
                 Ok(text.push(block)?)
             };
-            engine = resources.run_engine(question, None, &mut deliver).await?;
+            resources.run_engine(question, None, &mut deliver).await?
         }
-    }
+    };
     let seconds = started.elapsed().as_secs_f64();
     let own_cpu = std::time::Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;
     let cpu = engine.tasks.values().fold(own_cpu, |cpu, kind| cpu + kind.cpu);
@@ -189,7 +188,7 @@ async fn measure(
         },
         instructions_per_second: span.len() as f64 / seconds,
         answer: (!matches!(way, Way::Replay)).then_some(answer),
-        phases: phases.collect(),
+        phases: phases.filter(|_| matches!(way, Way::Engine)).collect(),
     })
 }
 

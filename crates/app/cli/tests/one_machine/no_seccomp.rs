@@ -19,8 +19,15 @@ fn check_refusals(errno: i32) {
     let refusals = || {
         disable_seccomp(errno);
         let ui = contrail_web::IS_BUILT_IN.then_some("ui rec");
-        let commands =
-            ["query rec --spec all.json", "link rec", "replay rec", "node --settings node.toml"];
+        let commands = [
+            "query rec --spec all.json",
+            "query rec --spec all.json --sequential",
+            "bench rec --only replay",
+            "bench rec --only oracle",
+            "link rec",
+            "replay rec",
+            "node --settings node.toml",
+        ];
         for command in commands.into_iter().chain(ui) {
             let script = format!("timeout 60 \"$PROGRAM\" {command}");
             assert_eq!(folder.fails(&script, 1, &["cannot be confined", "seccomp"]), "");
@@ -40,11 +47,12 @@ fn commands_and_nodes_refuse_to_start_where_a_filter_is_accepted_and_ignored() {
 }
 
 #[test]
-fn the_sequential_pass_runs_no_guest_unconfined() {
-    let folder = Folder::with_recording();
+fn a_recorder_runs_no_guest_unconfined() {
+    let folder = Folder::new();
     let unconfined = || {
         disable_seccomp(libc::ENOSYS);
-        let status = folder.run("\"$PROGRAM\" query rec --spec all.json --sequential").status;
+        let status =
+            folder.run("\"$PROGRAM\" generate routing --instructions 1e6 --out rec").status;
         contrail_testkit::open_bug("K22", "it ran", || assert!(!status.success(), "it ran"));
     };
     std::thread::scope(|scope| scope.spawn(unconfined).join().unwrap());
