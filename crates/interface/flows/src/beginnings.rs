@@ -18,6 +18,7 @@ pub(crate) struct Beginnings(HashMap<(usize, Channel), [Beginning; 2]>);
 #[derive(Default)]
 struct Beginning {
     bytes: Vec<u8>,
+    first_event: Option<Event>,
     last_time: u64,
 }
 
@@ -45,10 +46,11 @@ impl Beginnings {
             for (direction, side) in [Side::Inputs, Side::Outputs].into_iter().enumerate() {
                 let mut reader = recording.event_bytes(side);
                 for event in recording.events(side, &selector) {
-                    let Event { channel, time, position, len, .. } = event?;
+                    let event @ Event { channel, time, position, len, .. } = event?;
                     if let Some(both) = beginnings.get_mut(&(service, channel))
                         && let room @ 1.. = BEGINNING_BYTES - both[direction].bytes.len()
                     {
+                        both[direction].first_event.get_or_insert(event);
                         both[direction].last_time = time.0;
                         both[direction].bytes.extend(reader.read(position, len.min(room as u32))?);
                     }
@@ -74,11 +76,19 @@ impl Beginnings {
         writer: End,
         scope: &Scope,
     ) -> bool {
-        let Beginning { bytes: read, last_time } =
+        let Beginning { bytes: read, first_event: first_read, last_time } =
             &self.0[&(reader.service, reader.connection.channel)][0];
         let written = theirs.of(writer, Side::Outputs);
+        // A service that passes bytes on unchanged reads them before it writes them.
+        let order = first_read.zip(theirs.first_event(writer, Side::Outputs));
+        if reader.service == writer.service
+            && order.is_some_and(|(read, write)| read.instruction < write.instruction)
+        {
+            return false;
+        }
         written.starts_with(read)
-            || (read.starts_with(written)
+            || (reader.service != writer.service
+                && read.starts_with(written)
                 && scope.services[writer.service].may_lack_events_from(*last_time))
     }
 
@@ -88,7 +98,15 @@ impl Beginnings {
     }
 
     pub(crate) fn of(&self, end: End, side: Side) -> &[u8] {
-        let found = self.0.get(&(end.service, end.connection.channel));
-        found.map_or(&[], |both| &both[usize::from(side == Side::Outputs)].bytes)
+        self.get(end, side).map_or(&[], |it| &it.bytes)
+    }
+
+    pub(crate) fn first_event(&self, end: End, side: Side) -> Option<Event> {
+        self.get(end, side)?.first_event
+    }
+
+    fn get(&self, end: End, side: Side) -> Option<&Beginning> {
+        let both = self.0.get(&(end.service, end.connection.channel))?;
+        Some(&both[usize::from(side == Side::Outputs)])
     }
 }

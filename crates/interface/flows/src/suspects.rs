@@ -103,7 +103,9 @@ impl<'a, S: Site> Suspects<'a, S> {
     fn may_be_at(&mut self, service: usize, connection: Connection) -> Result<bool, S::Error> {
         let (own, Connection { peer, dialled, .. }) = (self.addresses.all(service)?, connection);
         let has_port = || own.listeners().iter().any(|it| it.port() == peer.port());
-        Ok(own.may_include(peer.ip()) || (dialled && has_port()))
+        // No recording says on which host it ran, and a caller there may come from any address of that.
+        Ok(own.may_include(peer.ip())
+            || if dialled { has_port() } else { is_on_one_host(connection) })
     }
 
     /// Whether a later run listened where the replaced one had, on the host of the peer of `end`, and by its
@@ -127,14 +129,17 @@ impl<'a, S: Site> Suspects<'a, S> {
 
     /// Whether a run that was over when the connection was accepted may have dialled it before that.
     fn may_have_left_in_backlog(&mut self, ended: usize, end: End) -> Result<bool, S::Error> {
-        let (Service { unsaved, silent, .. }, Connection { peer, local, dialled, .. }) =
+        let (Service { unsaved, silent, .. }, Connection { peer, dialled, .. }) =
             (self.scope.services[ended], end.connection);
         let over_by = silent.or(unsaved).map(|times| times.last);
         let Some(over_by) = over_by.filter(|&time| !dialled && time < end.opened()) else {
             return Ok(false);
         };
-        let is_one_host = peer.ip() == local.ip() || peer.ip().is_loopback();
-        let first = if is_one_host { over_by } else { with_skew(Range::only(over_by)).last };
+        let first = if is_on_one_host(end.connection) {
+            over_by
+        } else {
+            with_skew(Range::only(over_by)).last
+        };
         // A service accepts its clients whenever it takes notices.
         let time = Range { first, last: end.opened().saturating_sub(ACCEPTING_NANOSECONDS_MAX) };
         let has_looked_since = first <= self.scope.services[end.service].times.first
@@ -151,4 +156,8 @@ impl<'a, S: Site> Suspects<'a, S> {
         }
         Ok(self.has_addresses[&service])
     }
+}
+
+fn is_on_one_host(Connection { peer, local, .. }: Connection) -> bool {
+    peer.ip() == local.ip() || peer.ip().is_loopback()
 }

@@ -1,14 +1,20 @@
 //! Noticing that an address translator may lie between two recorded services.
 //!
-//! The two ends of such a connection have different addresses, so neither is paired. But they were opened
-//! at about the same time, and carry the same bytes. So may two unrelated connections, and therefore no
-//! flow crosses there. It only stops calling the other end unrecorded.
+//! The two ends of such a connection have different addresses, so neither is paired. But they carry
+//! the same bytes. So may two unrelated connections, and therefore no flow crosses there.
+//! It only stops calling the other end unrecorded.
+//!
+//! A proxy may keep a client waiting for any time, but its server has accepted before the client gets a reply.
+//! Nothing bounds how long before that a client has dialled, or how far two clocks differ. To read every run
+//! whole would make each flow as slow as a search. So a service is searched at the likely times, and then
+//! for a fixed amount of its input on both sides of those.
 
 use std::collections::{BTreeSet, HashMap};
 
 use contrail_api::Fate;
 use contrail_machine::Channel;
 use contrail_query::{Range, RunSet};
+use contrail_recording::{Outline, Recording, Side};
 
 use crate::address_book::AddressBook;
 use crate::beginnings::Beginnings;
@@ -20,9 +26,11 @@ use crate::{SKEW_NANOSECONDS, Scope, Site, far_side, near_side, with_skew};
 const CANDIDATES_AT_ONCE: usize = 4096;
 /// How long before a service accepted a client the others are searched for its dialling, at most.
 const STALL_NANOSECONDS_MAX: u64 = 600_000_000_000;
-
-/// How long a proxy may keep a client in its queue before it dials the server.
+/// How long a proxy is likely to keep a client in its queue before it dials the server.
 const QUEUE_NANOSECONDS_MAX: u64 = 60_000_000_000;
+/// The search goes on beyond the likely times until it has passed so many inputs, or so many of their bytes.
+const FURTHER_INPUTS: u64 = 1 << 16;
+const FURTHER_INPUT_BYTES: u64 = 16 << 20;
 
 /// Some unpaired connections of one service, all dialled or all accepted.
 struct Unpaired<'a, S> {
@@ -47,15 +55,19 @@ pub(crate) fn lookalikes<S: Site>(
     let mut suspects = HashMap::<Channel, Vec<Suspect>>::new();
     let (dialled, accepted) = ends.into_iter().partition::<Vec<_>, _>(|it| it.connection.dialled);
     for ends in [dialled, accepted].into_iter().filter(|ends| !ends.is_empty()) {
-        let (own, dialled) = (ends[0].service, ends[0].connection.dialled);
+        let dialled = ends[0].connection.dialled;
         let unpaired = Unpaired::read(site, scope, ends)?;
         let windows = unpaired.windows()?;
-        for service in (0..scope.services.len()).filter(|&service| service != own) {
+        for service in 0..scope.services.len() {
             let (windows, mut from) = (unpaired.windows_in(service, &windows)?, Some(0));
             while let Some(first_input) = from.filter(|_| !windows.is_empty()) {
                 let recording = scope.open(site, service)?;
-                let found =
-                    recording.openings(!dialled, &windows, first_input, CANDIDATES_AT_ONCE)?;
+                let found = recording.openings(
+                    !dialled,
+                    &widened(&recording, &windows),
+                    first_input,
+                    CANDIDATES_AT_ONCE,
+                )?;
                 drop(recording);
                 from = found.get(CANDIDATES_AT_ONCE - 1).map(|last| last.opening.number.0 + 1);
                 let candidates = found.into_iter().map(|connection| End { service, connection });
@@ -65,7 +77,7 @@ pub(crate) fn lookalikes<S: Site>(
                         known.push((fate, Some(service)));
                     }
                 };
-                unpaired.compare(addresses, candidates.collect(), latest, blame)?;
+                unpaired.compare(addresses, candidates.collect(), &windows, latest, blame)?;
             }
         }
     }
@@ -84,7 +96,12 @@ impl<'a, S: Site> Unpaired<'a, S> {
     /// When their other ends may have been opened. A client waits while its server takes no notices.
     fn windows(&self) -> Result<Vec<Range>, S::Error> {
         let (End { service, connection }, mut windows) = (self.ends[0], RunSet::default());
-        self.ends.iter().for_each(|end| windows.add(&[end.window()]));
+        for &end in &self.ends {
+            let reply =
+                self.beginnings.first_event(end, Side::Inputs).map_or(u64::MAX, |it| it.time.0);
+            let last = if connection.dialled { reply.max(end.opened()) } else { end.opened() };
+            windows.add(&[as_run(with_skew(Range { first: end.opened(), last }))]);
+        }
         let mut windows = windows.into_runs();
         if !connection.dialled {
             let recording = self.scope.open(self.site, service)?;
@@ -104,10 +121,8 @@ impl<'a, S: Site> Unpaired<'a, S> {
     fn windows_in(&self, service: usize, windows: &[Range]) -> Result<Vec<Range>, S::Error> {
         let times = self.scope.services[service].times;
         let dialled = self.ends[0].connection.dialled;
-        let with_queue = |&Range { first, last }: &Range| match dialled {
-            true => Range { first, last: last.saturating_add(QUEUE_NANOSECONDS_MAX) },
-            false => Range { first: first.saturating_sub(QUEUE_NANOSECONDS_MAX), last },
-        };
+        let queue = if dialled { 0 } else { QUEUE_NANOSECONDS_MAX };
+        let with_queue = |it: &Range| Range { first: it.first.saturating_sub(queue), ..*it };
         let mut windows =
             Vec::from_iter(windows.iter().map(with_queue).filter(|it| it.overlaps(times)));
         if dialled && !windows.is_empty() {
@@ -127,6 +142,7 @@ impl<'a, S: Site> Unpaired<'a, S> {
         &self,
         addresses: &mut AddressBook<'_, S>,
         mut candidates: Vec<End>,
+        likely_times: &[Range],
         latest: u64,
         mut blame: impl FnMut(End, Fate),
     ) -> Result<(), S::Error> {
@@ -141,9 +157,11 @@ impl<'a, S: Site> Unpaired<'a, S> {
             })
         };
         candidates.retain(|&candidate| {
-            let may_carry_bytes = !bytes_of(candidate).is_empty()
-                || scope.services[candidate.service].may_lack_events_from(latest);
-            may_carry_bytes && alike(candidate).next().is_some()
+            let may_get_bytes_later = candidate.service != self.ends[0].service
+                && scope.services[candidate.service].may_lack_events_from(latest)
+                && likely_times.iter().any(|it| it.contains(candidate.opened()));
+            (may_get_bytes_later || !bytes_of(candidate).is_empty())
+                && alike(candidate).next().is_some()
         });
         for (&candidate, pairing) in
             candidates.iter().zip(pair(site, scope, addresses, &candidates)?)
@@ -167,4 +185,33 @@ impl<'a, S: Site> Unpaired<'a, S> {
         });
         shorter.chain(ends_from(bytes).take_while(move |end| bytes_of(end).starts_with(bytes)))
     }
+}
+
+/// Adds the times of the further inputs on both sides of each window.
+fn widened(recording: &Recording, windows: &[Range]) -> Vec<Range> {
+    let (blocks, mut times) = (Vec::from_iter(recording.outlines(Side::Inputs)), RunSet::default());
+    for window in windows {
+        let earlier = &blocks[..blocks.partition_point(|it| it.times.first < window.first)];
+        let later = &blocks[blocks.partition_point(|it| it.times.last <= window.last)..];
+        let first = furthest(earlier.iter().rev()).map_or(window.first, |it| it.times.first);
+        let last = furthest(later.iter()).map_or(window.last, |it| it.times.last);
+        times.add(&[as_run(Range { first: first.min(window.first), last: last.max(window.last) })]);
+    }
+    times.into_runs()
+}
+
+fn furthest<'a>(blocks: impl Iterator<Item = &'a Outline>) -> Option<&'a Outline> {
+    let (mut inputs, mut bytes) = (0, 0);
+    let is_near = |block: &&Outline| {
+        let is_near = inputs < FURTHER_INPUTS && bytes < FURTHER_INPUT_BYTES;
+        inputs += block.numbers.last - block.numbers.first + 1;
+        bytes += block.positions.last.saturating_sub(block.positions.first);
+        is_near
+    };
+    blocks.take_while(is_near).last()
+}
+
+/// A set of runs needs room for the number after each.
+fn as_run(Range { first, last }: Range) -> Range {
+    Range { first: first.min(u64::MAX - 1), last: last.min(u64::MAX - 1) }
 }

@@ -590,10 +590,64 @@ fn a_flow_is_not_complete_behind_a_proxy_that_kept_its_client_waiting() {
 
 #[test]
 fn a_flow_is_not_complete_behind_a_proxy_that_kept_its_client_waiting_for_minutes() {
-    let flow = flow_through_a_queue(300);
-    open_bug("K9", "it is called complete", || {
-        assert!(!flow.is_complete(), "it is called complete")
-    });
+    assert!(!flow_through_a_queue(300).is_complete());
+}
+
+/// Whether the flows forward and back are complete, if the backend's end is opened an hour after the
+/// other. Each service has so many inputs in that hour.
+fn are_complete_an_hour_apart(inputs: u64) -> [bool; 2] {
+    let (mut system, address) = (System::with_services(2), |text: &str| text.parse().unwrap());
+    let others = [0, 1].map(|service| system.accept(service, "192.0.2.9:4001"));
+    let client = system.accept(0, "192.0.2.1:4000");
+    let near = system.open(0, "connected", address("10.96.0.9:80"), address("10.0.0.1:5000"));
+    system.receive(client, b"card", Route::to(near));
+    for _ in 0..60 {
+        system.wait(60);
+        system.accept(1, "192.0.2.9:4002");
+        others
+            .repeat(inputs as usize / 60)
+            .into_iter()
+            .for_each(|it| system.receive(it, b".", Route::to(it)));
+    }
+    let far = system.accept(1, "10.0.0.254:61000");
+    system.receive(far, b"card", TO_LOG);
+    let (site, sinks) =
+        (Recorded::new(system.guests()), on(Socket { channel: TO_LOG.channel, ..far }));
+    let back = site.follow(1, Direction::Sources, Query { sinks, ..Query::default() }, Range::ALL);
+    [site.sinks_of(client, Range::ALL).is_complete(), back.is_complete()]
+}
+
+#[test]
+fn a_translated_connection_is_noticed_from_both_ends_though_they_are_an_hour_apart() {
+    assert_eq!(are_complete_an_hour_apart(6000), [false; 2]);
+}
+
+#[test]
+fn a_translated_connection_is_noticed_from_its_server_though_its_client_was_busy_meanwhile() {
+    let [forward, back] = are_complete_an_hour_apart(200_000);
+    assert!(!forward);
+    open_bug("K9", "it is called complete", || assert!(!back, "it is called complete"));
+}
+
+#[test]
+fn a_service_may_reach_itself_through_a_translator_but_not_by_passing_bytes_on() {
+    for (comes_back, fate) in [(true, Fate::Ambiguous), (false, Fate::Unrecorded)] {
+        let (mut system, address) = (System::with_services(1), |text: &str| text.parse().unwrap());
+        let clients = [5000, 5001].map(|port| {
+            let client = system.accept(0, "192.0.2.1:4000");
+            let near =
+                system.open(0, "connected", address("10.96.0.9:80"), ([10, 0, 0, 1], port).into());
+            system.receive(client, b"card", Route::to(near));
+            if comes_back {
+                let far = system.accept(0, "10.0.0.254:61000");
+                system.receive(far, b"card", TO_LOG);
+            } else {
+                system.receive(near, b"ok", Route::to(client));
+            }
+            client
+        });
+        assert_eq!(Recorded::new(system.guests()).fates_of_sinks(clients[0]), [(0, fate, 4)]);
+    }
 }
 
 #[test]
@@ -629,6 +683,19 @@ fn a_replaced_run_may_call_from_its_successors_host_unless_that_has_its_port() {
         let successor = Service::new(site.0[2].1.id(), replaced);
         assert_eq!(site.fates_beside(&[old, successor], caller), [(0, fate, 4)]);
     }
+}
+
+#[test]
+fn a_run_that_has_been_silent_for_hours_is_in_doubt_for_any_call_from_the_callees_own_host() {
+    let mut system = System::with_services(2);
+    system.accept(1, "192.0.2.9:4001");
+    let saved = system.guests().remove(1);
+    system.wait(5 * 3600);
+    let callers = ["127.0.0.1:4000", "10.0.0.1:4000"].map(|peer| system.accept(0, peer));
+    callers.into_iter().for_each(|caller| system.receive(caller, b"echo", Route::to(caller)));
+    let mut site = Recorded::new(system.guests());
+    site.end_early(1, &saved);
+    assert_eq!(callers.map(|it| site.fates_of_sinks(it)), [[(0, Fate::Unsaved, 4)]; 2]);
 }
 
 #[test]
