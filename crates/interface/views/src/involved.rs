@@ -354,9 +354,11 @@ impl Sifting {
     pub(crate) fn is_within(&self, group: &str) -> bool {
         let alternatives =
             || group.split(crate::fields::BETWEEN_ALTERNATIVES).filter(|_| self.field.is_some());
-        self.within
-            .as_ref()
-            .is_none_or(|wanted| wanted == group || alternatives().any(|it| it == wanted))
+        self.within.as_ref().is_none_or(|wanted| {
+            wanted == group
+                || alternatives()
+                    .any(|it| it == wanted || it == crate::fields::FURTHER_ALTERNATIVES)
+        })
     }
 
     fn keep_the_first(&self, events: &mut Vec<Marked>, count: usize) {
