@@ -17,7 +17,11 @@
 **A write through a mapping** changes no stamp once its page is dirty. So the front takes a cached summary whose stamp it does not know for missing while anybody has it open for writing, which a read lease tells.
 `fdatasync` would protect the pages again, but a writer can dirty one before the executor's stamp. Test: `a_cached_summary_is_not_used_while_somebody_can_write_to_it`.
 
-**Still unseen.** Such a write where no lease can be had: on a network's file system, or to another user's file. On tmpfs, one by a process that maps the file later. A page that is evicted, and that another process reads back wrong before this one touches it.
+**Where no lease can be had,** as for another user's file or on some networks' file systems, such a summary now counts as missing too, and is made again.
+**On tmpfs** no write through a mapping changes a stamp. There a cached summary is hashed whenever a task opens it, and its lease is kept while it is mapped. A writer then waits, and the task fails if one has come.
+Test: `a_summary_on_tmpfs_is_never_trusted_and_keeps_writers_out_while_it_is_open`. No test has a network's file system.
+
+**Still unseen.** A page that is evicted, and that another process reads back wrong before this one touches it.
 
 **Cost.** An `fstat` for each input in use and a `getrusage`, for each output. A bundle's item is hashed twice.
 

@@ -21,6 +21,7 @@ use std::{
 
 use bytes::Bytes;
 use contrail_disk::{Disk, Reserve};
+use contrail_executor::{admit_writers, exclude_writers};
 use contrail_machine::Span;
 use contrail_recording::RecordingId;
 use contrail_scheduler::{BlobId, NodeId, Series, Stored, bundle};
@@ -43,6 +44,7 @@ pub(crate) struct Files {
     node: NodeId,
     disk: Disk,
     keeps_summaries: bool,
+    is_in_memory: bool,
     trust: Trust,
     /// Each file that is kept open has a clone.
     open_files: Arc<()>,
@@ -138,6 +140,7 @@ impl Files {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Ok(Files {
             node,
+            is_in_memory: is_in_memory(&folder),
             disk: Disk::new(folder, Reserve::USUAL),
             keeps_summaries: cache.is_some(),
             trust,
@@ -161,7 +164,7 @@ impl Files {
 
     /// Whether the files count against the memory.
     pub(crate) fn is_in_memory(&self) -> bool {
-        is_in_memory(self.disk.folder())
+        self.is_in_memory
     }
 
     pub(crate) fn free_bytes(&self) -> u64 {
@@ -242,11 +245,17 @@ impl Files {
         };
         let file = file.ok()?;
         let trusted_at = trusted_at.filter(|&stamp| Stamp::of(&file) == Some(stamp));
-        // A write to a page that a mapping has dirtied already would change no stamp.
-        let may_change_unseen = trusted_at.is_none()
-            && matches!(place, Place::Cached(_))
-            && contrail_executor::has_writer(&file);
-        (!may_change_unseen).then_some((file, trusted_at))
+        // A write through a mapping changes no stamp on tmpfs, nor anywhere once its page is dirty.
+        match place {
+            Place::Cached(_) if self.is_in_memory() => {
+                exclude_writers(&file).then_some((file, None))
+            }
+            Place::Cached(_) if trusted_at.is_none() => exclude_writers(&file).then(|| {
+                admit_writers(&file);
+                (file, None)
+            }),
+            _ => Some((file, trusted_at)),
+        }
     }
 
     /// `stamp` must have been taken before the file was verified.
@@ -401,6 +410,22 @@ mod tests {
         let held = files.hold(unlinked);
         assert!(matches!(held, Temporary::Named(_)));
         assert_eq!(io::read_to_string(held.open().unwrap()).unwrap(), "text");
+    }
+
+    #[test]
+    fn a_summary_on_tmpfs_is_never_trusted_and_keeps_writers_out_while_it_is_open() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let files = Files::open(NodeId(0), Some(folder.path()), Trust::AnyWriter).unwrap();
+        let summary = (Series::of_outputs([0; 32], Policy::Data), Span::new(0, 1));
+        let stored = files.keep(files.create().unwrap(), 0, 0, Some(summary));
+        let (file, trusted_at) = files.get(stored.id).unwrap();
+        assert_eq!(trusted_at, None);
+        let path = fs::read_link(descriptor_path(&file)).unwrap();
+        let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NONBLOCK;
+        let can_write = || rustix::fs::open(&path, flags, rustix::fs::Mode::empty()).is_ok();
+        assert!(!can_write());
+        drop(file);
+        assert!(can_write());
     }
 
     #[test]

@@ -37,23 +37,29 @@ pub fn major_faults() -> u64 {
     usage.ru_majflt as u64
 }
 
-/// Whether some process has the file open or mapped for writing. `file` must be open only for reading.
-/// False where that cannot be told: for another user's file, or on a network's file system.
-pub fn has_writer(file: &File) -> bool {
-    /// Their leases also fail whenever the server has granted none.
-    const NFS_AND_SMB: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+/// Takes a read lease, which lasts until the file's last descriptor and mapping are gone. Whoever opens the file for
+/// writing must wait for that, or for the kernel's `lease-break-time`. `file` must be open only for reading.
+///
+/// False if somebody has the file open or mapped for writing, and where that cannot be told: for another
+/// user's file, and on some networks' file systems.
+pub fn exclude_writers(file: &File) -> bool {
     const F_SETSIG: libc::c_int = 10;
-    // SAFETY: the descriptor is open, and each of these commands takes an integer.
-    let control = |command, argument: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } == 0;
-    let is_local =
-        rustix::fs::fstatfs(file).is_ok_and(|it| !NFS_AND_SMB.contains(&(it.f_type as u32)));
     // A writer that comes during the lease would otherwise end this process, by SIGIO.
-    if !is_local || !control(F_SETSIG, libc::SIGURG) {
-        return false;
-    }
-    if control(libc::F_SETLEASE, libc::F_RDLCK) {
-        control(libc::F_SETLEASE, libc::F_UNLCK);
-        return false;
-    }
-    io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
+    control(file, F_SETSIG, libc::SIGURG) == 0
+        && control(file, libc::F_SETLEASE, libc::F_RDLCK) == 0
+}
+
+/// Undoes [`exclude_writers`].
+pub fn admit_writers(file: &File) {
+    control(file, libc::F_SETLEASE, libc::F_UNLCK);
+}
+
+/// Whether [`exclude_writers`] holds, and no writer has come since.
+pub fn excludes_writers(file: &File) -> bool {
+    control(file, libc::F_GETLEASE, 0) == libc::F_RDLCK
+}
+
+fn control(file: &File, command: libc::c_int, argument: libc::c_int) -> libc::c_int {
+    // SAFETY: the descriptor is open, and each of this module's commands takes an integer.
+    unsafe { libc::fcntl(file.as_raw_fd(), command, argument) }
 }

@@ -144,9 +144,14 @@ fn allowed_with_conditions() -> Result<Vec<(c_long, Vec<SeccompCondition>)>, Bac
         ),
     ];
     // `F_SETOWN`, for one, would signal another process.
-    for command in
-        [libc::F_DUPFD_CLOEXEC, libc::F_GETFD, libc::F_SETFD, libc::F_GETFL, libc::F_SETFL]
-    {
+    for command in [
+        libc::F_DUPFD_CLOEXEC,
+        libc::F_GETFD,
+        libc::F_SETFD,
+        libc::F_GETFL,
+        libc::F_SETFL,
+        libc::F_GETLEASE,
+    ] {
         allowed.push((libc::SYS_fcntl, vec![is(1, command)?]));
     }
     Ok(allowed)

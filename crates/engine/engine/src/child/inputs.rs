@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_executor::major_faults;
+use contrail_executor::{excludes_writers, major_faults};
 use contrail_scheduler::{Stored, TaskError};
 
 use crate::{files::Stamp, lock, protocol::Hasher};
@@ -32,6 +32,7 @@ pub(super) struct Opened {
     stored: Stored,
     file: File,
     stamp: Stamp,
+    excluded_writers: bool,
     major_faults: u64,
 }
 
@@ -48,6 +49,7 @@ struct Watched {
     bytes: Bytes,
     digest: Digest,
     stamp: Stamp,
+    excluded_writers: bool,
     file: Option<(File, Arc<()>)>,
     /// The process's count when the bytes were last known to be right.
     major_faults: AtomicU64,
@@ -62,11 +64,20 @@ const DESCRIPTORS_MAX: usize = 16;
 impl Inputs {
     /// Gives the same `bytes`, which are a part of the file's mapping, and watches them while they are in use.
     pub(super) fn watch(&self, opened: Opened, bytes: Bytes, digest: Digest) -> Bytes {
-        let Opened { stored, file, stamp, major_faults } = opened;
+        let Opened { stored, file, stamp, excluded_writers, major_faults } = opened;
         let has_room = Arc::strong_count(&self.descriptors) <= DESCRIPTORS_MAX;
         let file = has_room.then(|| (file, self.descriptors.clone()));
         let (major_faults, changed) = (major_faults.into(), self.changed.clone());
-        let input = Arc::new(Watched { stored, bytes, digest, stamp, file, major_faults, changed });
+        let input = Arc::new(Watched {
+            stored,
+            bytes,
+            digest,
+            stamp,
+            excluded_writers,
+            file,
+            major_faults,
+            changed,
+        });
         lock(&self.in_use).push(Arc::downgrade(&input));
         Bytes::from_owner(InUse(input))
     }
@@ -83,7 +94,11 @@ impl Opened {
     /// Also gives all of the file's bytes.
     pub(super) fn map(stored: Stored, file: File) -> Option<(Opened, Bytes)> {
         let (stamp, bytes) = (Stamp::of(&file)?, contrail_executor::map(&file).ok()?);
-        Some((Opened { stored, file, stamp, major_faults: major_faults() }, bytes))
+        let excluded_writers = excludes_writers(&file);
+        Some((
+            Opened { stored, file, stamp, excluded_writers, major_faults: major_faults() },
+            bytes,
+        ))
     }
 
     pub(super) fn stamp(&self) -> Stamp {
@@ -107,6 +122,11 @@ impl Watched {
     }
 
     fn is_unchanged(&self, major_faults: u64) -> bool {
+        let has_writer_come =
+            |(file, _): &(File, _)| self.excluded_writers && !excludes_writers(file);
+        if self.file.as_ref().is_some_and(has_writer_come) {
+            return false;
+        }
         let may_be_written = match self.file.as_ref().map(|(file, _)| Stamp::of(file)) {
             Some(Some(now)) if now == self.stamp => false,
             Some(Some(now)) if now.is_relinked(self.stamp) => true,
