@@ -16,5 +16,7 @@ Two statics of one name in one function are offered as `FILE:LINE:NAME`.
 **F3.** The tester of this fix found more shapes. Bases of one name in two namespaces, a static member that hides a field, and a class's own name as a qualifier gave a wrong field. A field that hides a virtual base's, and `main.cc::total`, had become errors.
 All are mended. A `using` declaration in a class is heeded if GCC built the guest.
 
-**Open, with no fix possible.** Clang, which the kit uses, writes nothing of such a declaration into the debug information, so the class looks like one that lacks it. To refuse every inherited field that hides another would bring one of F3's errors back.
-`a_using_declaration_chooses_the_field` covers both compilers, and expects clang's half to fail.
+**Clang,** which the kit uses, writes nothing of such a declaration. Its object files with and without one are equal byte for byte, also under `-fstandalone-debug`, `-fno-eliminate-unused-debug-types`, `-glldb` and `-g3 -gdwarf-5 -gpubnames` (19.1.7).
+So an inherited field that hides another is now refused, with both names offered (`a_using_declaration_chooses_the_field`). **Cost:** so is one of a class that has no declaration.
+
+**Open** if the hidden field is a virtual base's. To refuse that would bring back F3's error for a diamond. `a_using_declaration_brings_back_the_field_of_a_virtual_base` expects clang's half to fail.

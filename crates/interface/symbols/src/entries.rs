@@ -171,6 +171,16 @@ impl<'a> Entry<'a> {
         self.follow(self.raw.attr_value(dw::DW_AT_import)?)
     }
 
+    /// Clang writes nothing of the `using` declarations in a class.
+    pub(crate) fn has_all_declarations(&self) -> bool {
+        let mut entries = self.unit.parsed.entries();
+        let root = entries.next_dfs().ok().flatten();
+        let producer = root.and_then(|it| it.attr_value(dw::DW_AT_producer));
+        let producer = producer.and_then(|it| self.unit.raw().attr_string(it).ok());
+        producer
+            .is_some_and(|it| gimli::Reader::to_slice(&it).is_ok_and(|it| it.starts_with(b"GNU ")))
+    }
+
     pub(crate) fn declared_type(&self) -> Option<Entry<'a>> {
         let (origin, reference) = self.inherited(dw::DW_AT_type)?;
         origin.follow(reference)

@@ -302,7 +302,11 @@ fn field_among<'m, 'a>(
     let meant = Vec::from_iter(members.iter().filter(is_meant));
     let is_redeclared = |member: &Member<'_>| member.name == written && member.is_redeclared;
     let is_hidden = |member: &Member<'_>| {
-        is_redeclared(member) || meant.iter().any(|it| !is_redeclared(it) && it.hides(member))
+        // A declaration may bring a hidden field back, so both are offered. A virtual base's is hidden on purpose.
+        let may_yield =
+            |it: &Member<'_>| it.name == written && it.may_be_redeclared && !member.is_virtual();
+        is_redeclared(member)
+            || meant.iter().any(|it| !is_redeclared(it) && !may_yield(it) && it.hides(member))
     };
     // All ways to a virtual base lead to the same fields.
     let class = |member: &Member<'_>| {

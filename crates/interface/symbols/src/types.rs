@@ -29,6 +29,8 @@ pub(crate) struct Member<'a> {
     pub(crate) bases: Vec<(usize, String)>,
     /// A static member or a `using` declaration on that way gives its name another meaning.
     pub(crate) is_redeclared: bool,
+    /// It is inherited by a class whose `using` declarations are unknown.
+    pub(crate) may_be_redeclared: bool,
     /// The virtual bases on that way. The part's offset lacks their displacements.
     pub(crate) virtual_bases: Vec<VirtualBase>,
     pub(crate) part: Part<'a>,
@@ -222,8 +224,16 @@ impl<'a> Part<'a> {
             let holder = Rc::new(holder);
             Some(Vec::from_iter(children.into_iter().rev().map(|child| (holder.clone(), child))))
         };
-        let (name, bases, is_redeclared, virtual_bases, declarations) = Default::default();
-        let way = Member { name, bases, is_redeclared, virtual_bases, part: self.clone() };
+        let (name, bases, is_redeclared, may_be_redeclared, virtual_bases, declarations) =
+            Default::default();
+        let way = Member {
+            name,
+            bases,
+            is_redeclared,
+            may_be_redeclared,
+            virtual_bases,
+            part: self.clone(),
+        };
         let mut pending = children_of(Holder { way, declarations })?;
         let (mut members, mut anonymous) = (Vec::new(), 0);
         while let Some((holder, entry)) = pending.pop() {
@@ -242,6 +252,7 @@ impl<'a> Part<'a> {
                 None => {
                     anonymous += 1;
                     if entry.tag() == dw::DW_TAG_inheritance {
+                        member.may_be_redeclared |= !entry.has_all_declarations();
                         member.bases.push((anonymous, member.part.kind.name().unwrap_or_default()));
                     }
                     pending.extend(children_of(Holder {

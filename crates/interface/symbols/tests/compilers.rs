@@ -222,10 +222,22 @@ fn an_inherited_field_is_the_one_that_cpp_means_or_is_refused_with_the_reason() 
 
 #[test]
 fn a_using_declaration_chooses_the_field() {
-    let [by_gcc, by_clang] =
-        with_classes().map(|elf| initial_value(&elf, "resale.rank").1.unwrap());
-    assert_eq!(by_gcc, "2");
-    open_bug("F3", "it is the hidden one", || assert_eq!(by_clang, "2", "it is the hidden one"));
+    let [by_gcc, by_clang] = with_classes();
+    assert_eq!(initial_value(&by_gcc, "resale.rank").1.unwrap(), "2");
+    let Err(GlobalError::AmbiguousField(names)) = Global::find(&by_clang, "resale.rank") else {
+        panic!("nothing in the program says which is meant");
+    };
+    let values =
+        names.iter().map(|name| initial_value(&by_clang, &format!("resale.{name}")).1.unwrap());
+    assert_eq!(Vec::from_iter(values), ["2", "4"]);
+}
+
+#[test]
+fn a_using_declaration_brings_back_the_field_of_a_virtual_base() {
+    let [by_gcc, by_clang] = with_classes()
+        .map(|elf| matches!(Global::find(&elf, "unbranded.name"), Err(GlobalError::Virtual(_))));
+    assert!(by_gcc);
+    open_bug("F3", "it is the other", || assert!(by_clang, "it is the other"));
 }
 
 #[test]

@@ -18,11 +18,13 @@ namespace old { struct Buyer : ::Seller {}; }
 struct Merger : Buyer, old::Buyer {} merger;
 
 struct Resale : Deal { using Buyer::rank; } resale;
+struct Unbranded : Branded { using Named::name; } unbranded;
 
 Till till;
 
 extern "C" void _start()
 {
-    static void *const all[] = {&deal, &shop, &till, &chain, &agent, &merger, &resale};
+    static void *const all[] = {&deal, &shop, &till, &chain, &agent, &merger, &resale,
+                                &unbranded};
     __asm__ volatile("ecall" : : "r"(all) : "memory");
 }
