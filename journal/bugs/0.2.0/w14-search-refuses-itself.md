@@ -13,7 +13,8 @@ With those reads also on the connection of [W20](w20-results-never-ends.md), one
 With only that, the script had not ended after six minutes, since so many bodies at once kept breaking. So once one has taken 2 s, only four are read at once.
 Reads that have failed twice go on one at a time, and on the connection of W20 once bodies keep breaking. `download` and all else that reads a recording from a cluster share this.
 
-**Left.** The script passes, but takes 442 s where 150 would do, since 546 MB come for 180. Racing a body for its own silence was suspected, but with that it was 550 MB. The cause is not known.
+**546 MB came for 180,** so the script took 442 s. Racing a body for its own silence was suspected, but with that it was 550 MB. The control, with no limit on the rate, fetched as much, and in a folder each chunk was opened three times.
+`events` cut the time into three windows, and a search reads whole blocks of the index, of which this recording had one. A cut is now made only if its blocks hold at most a sixteenth of the bytes (`a_search_is_cut_into_windows_only_where_that_reads_little_twice`).
 
 **Cost.** A node that freezes in the middle of a chunk is left a second later.
 

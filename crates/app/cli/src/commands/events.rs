@@ -6,7 +6,7 @@ use anyhow::{anyhow, ensure};
 use contrail_api::{EventSearch, Gaps, KeptFrom, RecordingFilter, unix_nanoseconds};
 use contrail_machine::Event;
 use contrail_query::{Range, RunSet, Term};
-use contrail_recording::{Ending, EventBytes, Hit, Legend, Needle, Recording, Side};
+use contrail_recording::{Ending, EventBytes, Hit, Legend, Needle, Outline, Recording, Side};
 use contrail_views::EventFilter;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -21,6 +21,9 @@ use crate::{
     values,
     words::counted,
 };
+
+/// A cut between [`windows`] may make a search read this part of its bytes twice.
+const REREAD_DIVISOR: u64 = 16;
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "A REC with a `*` means every such recording.\n\nExamples:\n  \
@@ -201,7 +204,9 @@ impl Printer {
             };
             wanted.sides.iter().filter_map(queue).collect()
         };
-        let (mut windows, mut queues) = (windows(recording, term.time).into_iter(), Vec::new());
+        let blocks = wanted.sides.iter().flat_map(|&(side, _)| recording.outlines(side));
+        let (mut windows, mut queues) =
+            (windows(&Vec::from_iter(blocks), term.time).into_iter(), Vec::new());
         let mut legend = Legend::new(recording);
         let bar = progress::bar("searching", Some(recording.facts().instructions.0));
         loop {
@@ -275,11 +280,19 @@ impl Queue {
 
 /// Cuts `time` into ever longer parts. An early match on one side then need not wait for the whole
 /// of the other side to be searched.
-fn windows(recording: &Recording, time: Range) -> Vec<Range> {
-    let (start, end) = recording.manifest().times().unwrap_or_default();
-    let (start, end) = (time.first.max(start.0), time.last.min(end.0));
+///
+/// A search reads all the bytes of a block of the index, so those of a block that is cut are read twice.
+fn windows(blocks: &[Outline], time: Range) -> Vec<Range> {
+    let start = blocks.iter().map(|block| block.times.first).min().unwrap_or_default();
+    let end = blocks.iter().map(|block| block.times.last).max().unwrap_or_default();
+    let (start, end) = (time.first.max(start), time.last.min(end));
     let cuts = [256, 16].map(|parts| start + end.saturating_sub(start) / parts);
-    let lasts = cuts.into_iter().filter(|&cut| cut < end).chain([time.last]);
+    let bytes_at = |time: Range| -> u64 {
+        let fitting = blocks.iter().filter(|block| block.times.overlaps(time));
+        fitting.map(|block| block.positions.last.saturating_sub(block.positions.first)).sum()
+    };
+    let is_cheap = |cut| bytes_at(Range::only(cut)) <= bytes_at(time) / REREAD_DIVISOR;
+    let lasts = cuts.into_iter().filter(|&cut| cut < end && is_cheap(cut)).chain([time.last]);
     let mut first = time.first;
     let window =
         |last: u64| Range { first: std::mem::replace(&mut first, last.wrapping_add(1)), last };
@@ -297,4 +310,25 @@ fn earliest(queues: &mut [Queue]) -> anyhow::Result<Option<(&mut Queue, Hit)>> {
         return Ok(None);
     };
     Ok(queue.events.next().transpose()?.map(|hit| (queue, hit)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_is_cut_into_windows_only_where_that_reads_little_twice() {
+        let block = |number: u64| {
+            let own = Range { first: 1000 * number, last: 1000 * number + 999 };
+            Outline {
+                numbers: own,
+                positions: own,
+                instructions: own,
+                times: own,
+                channels: [None; 2],
+            }
+        };
+        let count = |blocks| windows(&Vec::from_iter((0..blocks).map(block)), Range::ALL).len();
+        assert_eq!([1, 8, 100].map(count), [1, 1, 3]);
+    }
 }
