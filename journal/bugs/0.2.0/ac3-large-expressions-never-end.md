@@ -16,4 +16,4 @@
 
 **Cost.** Each of a search's eight threads may fill 16 MiB for each direction, where it had 2.
 
-**Test.** None: only its speed shows it.
+**Test.** `the_cache_has_room_for_the_lazy_automaton_of_an_expression_with_many_classes`, which asks the library and times nothing.

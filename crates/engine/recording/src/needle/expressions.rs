@@ -229,6 +229,23 @@ mod tests {
     use super::*;
     use crate::Needle;
 
+    /// Without its lazy DFA, the library takes ten times as long.
+    #[test]
+    fn the_cache_has_room_for_the_lazy_automaton_of_an_expression_with_many_classes() {
+        use regex_automata::{hybrid::dfa::DFA, util::syntax};
+
+        let expression = regular_expression(r"[\w.]{1,64}@[\w.]{1,255}", false).unwrap();
+        let fits_in = |bytes| {
+            let mut builder = DFA::builder();
+            builder.configure(DFA::config().cache_capacity(bytes));
+            builder
+                .syntax(syntax::Config::new().utf8(false))
+                .build(expression.regex.as_str())
+                .is_ok()
+        };
+        assert!(fits_in(CACHE_BYTES_MAX) && !fits_in(DFA::config().get_cache_capacity()));
+    }
+
     #[test]
     fn an_expression_knows_all_letters_and_still_finds_raw_bytes() {
         for (written, event, expected) in [
