@@ -2,6 +2,7 @@
 
 import json
 import threading
+import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -41,7 +42,7 @@ def serve() -> Iterator[Serve]:
 
 
 def claim(digit: str, name: str, owner: str) -> dict[str, Any]:
-    return {"id": digit * 64, "name": name, "owner": owner, "labels": {}}
+    return {"id": digit * 64, "claim": digit * 32, "name": name, "owner": owner, "labels": {}}
 
 
 def test_threads_that_see_one_node_fail_all_move_to_the_next(serve: Serve) -> None:
@@ -129,7 +130,7 @@ def test_no_other_user_changes_what_a_name_means(serve: Serve) -> None:
         claim("a", "copy", "bob"),
         claim("b", "day@11:45", "mallory"),
         claim("c", "night", "mallory"),
-        claim("d", "night~1f3a9c07", "alice"),
+        claim("d", "night~dddddddd", "alice"),
         claim("e", "f" * 64, "mallory"),
     ]
     replies = {
@@ -210,3 +211,24 @@ def test_a_search_warns_that_it_reaches_past_what_is_saved(serve: Serve) -> None
     node = serve(lambda path: (200, page if "/events" in path else listed))
     with pytest.warns(UserWarning, match="shop is searched only as far as it has been saved"):
         assert not list(contrail.Client([node], "token").recording("shop").search("key"))
+
+
+def test_every_partial_search_warns(serve: Serve) -> None:
+    page: dict[str, Any] = {"events": [], "earlier_parts": [], "next": None, "unsaved_after": "7"}
+    listed = {"recordings": [claim("a", "shop", "ann")]}
+    node = serve(lambda path: (200, page if "/events" in path else listed))
+    shop = contrail.Client([node], "token").recording("shop")
+    with warnings.catch_warnings(record=True, action="default", category=UserWarning) as shown:
+        assert not [event for text in "abc" for event in shop.search(text)]
+    assert [warning.category for warning in shown].count(UserWarning) == 3
+
+
+def test_a_fresh_length_is_named_at_once_so_that_the_cluster_keeps_it(serve: Serve) -> None:
+    listed, paths = [claim("a", "shop", "ann") | {"fresh": {"id": "b" * 64}}], []
+
+    def script(path: str) -> tuple[int, object]:
+        paths.append(path)
+        return 200, {"recordings": listed}
+
+    contrail.Client([serve(script)], "token").recording("shop")
+    assert f"/v1/recordings/{'b' * 64}" in paths

@@ -3,7 +3,6 @@
 import os
 import re
 import tomllib
-import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -21,6 +20,7 @@ from contrail.search import (
     search_parameters,
     time_parameters,
     warn_if_unsaved,
+    warn_of_gap,
 )
 from contrail.transport import ContrailError, Transport
 from contrail.values import Event, KeptFrom, Side
@@ -61,6 +61,9 @@ class Client:
         if len({claim["id"] for claim in found}) > 1:
             listed = "".join(f"\n  {one['id']}  {one['name']}, of {one['owner']}" for one in found)
             raise ContrailError("unknown_recording", f"{wanted!r} may be any of these:{listed}")
+        if "fresh" in found[0]:
+            # A fresh length is soon dropped, unless a request has named it.
+            self._transport.call("GET", f"/v1/recordings/{found[0]['id']}")
         return self._recording_of(found[0])
 
     def answer(self, query_id: str) -> Answer:
@@ -126,7 +129,7 @@ def _whole(pages: Iterator[dict[str, Any]]) -> Iterator[dict[str, Any]]:
     for page in pages:
         has_searched |= page["recording"] is not None
         if start := KeptFrom.in_json(page["recording"] or {}):
-            warnings.warn(f"{page['recording']['name']}: {start}", stacklevel=2)
+            warn_of_gap(f"{page['recording']['name']}: {start}")
         if page["recording"] and not page["failure"]:
             warn_if_unsaved(page["recording"]["name"], page)
         if page["failure"]:
@@ -141,7 +144,8 @@ def _whole(pages: Iterator[dict[str, Any]]) -> Iterator[dict[str, Any]]:
 
 def _requested_name(claim: dict[str, Any]) -> str:
     """The name without the suffix that it got because it was taken; empty if it has none."""
-    return str(claim["name"].rpartition("~")[0])
+    requested, _, suffix = str(claim["name"]).rpartition("~")
+    return requested if suffix == claim["claim"][:8] else ""
 
 
 def connect(place: str | os.PathLike[str] | None = None) -> Client:

@@ -1,7 +1,6 @@
 """Finding a recording's events, and asking about them."""
 
 import uuid
-import warnings
 from collections import deque
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
@@ -22,6 +21,7 @@ from contrail.search import (
     search_parameters,
     time_parameters,
     warn_if_unsaved,
+    warn_of_gap,
 )
 from contrail.transport import Transport
 from contrail.values import Event, Explanation, Grain, KeptFrom, Policy, Query, Side, Term
@@ -65,7 +65,7 @@ class Recording:
             "last_channel": channel,
         }
         if self.kept_from:
-            warnings.warn(f"{self.name}: {self.kept_from}", stacklevel=2)
+            warn_of_gap(f"{self.name}: {self.kept_from}")
         pages = pages_of(self._transport, f"{self._path}/events", params)
         return events_of_pages(warn_if_unsaved(self.name, page) for page in pages)
 

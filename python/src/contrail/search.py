@@ -76,8 +76,13 @@ def _nanoseconds(moment: datetime) -> int:
     return span // timedelta(microseconds=1) * 1000 + int(getattr(moment, "nanosecond", 0))
 
 
+def warn_of_gap(message: str) -> None:
+    """`warnings.warn` shows a text only once, after which partial searches would look whole."""
+    warnings.warn_explicit(message, UserWarning, "contrail", 0, module=__name__)
+
+
 def warn_if_unsaved(name: str, page: dict[str, Any]) -> dict[str, Any]:
     """Returns `page`, which is one of a search of the run `name`."""
     if "unsaved_after" in page:
-        warnings.warn(f"{name} is searched only as far as it has been saved.", stacklevel=3)
+        warn_of_gap(f"{name} is searched only as far as it has been saved.")
     return page

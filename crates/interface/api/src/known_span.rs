@@ -195,7 +195,7 @@ mod tests {
     /// An unfinished run with events in these hours.
     fn run(name: &str, first: u64, last: u64) -> SavedRecording {
         let claim = serde_json::json!({
-            "id": name, "claim": name, "name": name, "owner": "ann", "readers": [],
+            "id": name, "claim": format!("{first:08}"), "name": name, "owner": "ann", "readers": [],
             "uploaded_unix_seconds": 0, "chunks": 0, "stored_bytes": "0",
             "first_time": Big(first * HOUR), "last_time": Big(last * HOUR),
             "saved_until": Big(last * HOUR),
@@ -208,6 +208,16 @@ mod tests {
     }
 
     #[test]
+    fn only_the_suffix_of_its_claim_makes_a_run_a_namesake() {
+        assert!(run("shop~00000001", 1, 2).is_namesake_of(&run("shop", 3, 4)));
+        assert!(run("shop~eu~00000001", 1, 2).is_namesake_of(&run("shop~eu", 3, 4)));
+        for other in ["shop~us", "shop"] {
+            assert!(!run("shop~eu", 1, 2).is_namesake_of(&run(other, 3, 4)));
+            assert!(!run("shop~20260302", 1, 2).is_namesake_of(&run(other, 3, 4)));
+        }
+    }
+
+    #[test]
     fn a_silent_run_stays_in_doubt_until_it_is_known_to_be_over() {
         let (names, from) = (Some("shop~*".into()), Some(Big(50 * HOUR)));
         let filter = RecordingFilter { names, from, ..RecordingFilter::default() };
@@ -215,7 +225,8 @@ mod tests {
             let runs = filter.runs_among(claims).into_iter();
             Vec::from_iter(runs.map(|(_, span)| span.gaps_in(filter.times()).to_string()))
         };
-        let (silent, told) = (run("shop~1", 1, 2), ["is saved only up to 1970-01-01T02:00:00.000"]);
+        let (silent, told) =
+            (run("shop~00000001", 1, 2), ["is saved only up to 1970-01-01T02:00:00.000"]);
         assert_eq!(gaps(vec![silent.clone()]), told);
         assert_eq!(gaps(vec![SavedRecording { saved_until: None, ..silent.clone() }]), told);
         assert_eq!(gaps(vec![silent.clone(), run("shop", 51, 60)]), told);

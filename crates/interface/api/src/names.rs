@@ -80,8 +80,7 @@ fn by_name_or_id<'a>(
     };
     // The user asked for this name too, and got a suffix since the other had it first.
     let is_displaced = |claim: &&SavedRecording| {
-        let requested = claim.name.rsplit_once('~').map(|(requested, _)| requested);
-        claim.owner == user && claim.id != taken.id && requested == Some(wanted)
+        claim.owner == user && claim.id != taken.id && claim.requested_name() == wanted
     };
     match Vec::from_iter(all.iter().filter(is_displaced)) {
         displaced if displaced.is_empty() => Ok(found),

@@ -10,6 +10,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{Big, KnownSpan, Moment, MomentError, fits_pattern, times_between};
 
+/// A name that is taken gets so many of its claim's first digits.
+const NAME_SUFFIX_DIGITS: usize = 8;
+
 /// One user's claim on a saved recording. Several may have the same ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SavedRecording {
@@ -367,8 +370,11 @@ impl SavedRecording {
             && (&self.owner, self.requested_name()) == (&other.owner, other.requested_name())
     }
 
-    fn requested_name(&self) -> &str {
-        self.name.rsplit_once('~').map_or(&self.name, |(requested, _)| requested)
+    /// The name less the suffix that it got if it was taken. A user's own names may have a `~` too.
+    pub(crate) fn requested_name(&self) -> &str {
+        let own_suffix = self.claim.get(..NAME_SUFFIX_DIGITS);
+        let parts = self.name.rsplit_once('~').filter(|&(_, suffix)| Some(suffix) == own_suffix);
+        parts.map_or(&self.name, |(requested, _)| requested)
     }
 }
 
