@@ -49,7 +49,10 @@ for (const [grain, withEvents] of [
       await run(PROGRAM, "query", echo, "--spec", spec, "--out", out, "--jobs=2", ...options);
       const download = page.waitForEvent("download");
       await button(page, format).click();
-      const read = format === "CSV" ? (path: string) => readFile(path, "utf8") : records;
+      const read =
+        format === "CSV"
+          ? async (path: string) => new TextDecoder().decode(await readFile(path))
+          : records;
       const [found, expected] = [await read(await (await download).path()), await read(out)];
       expect(expected.length).toBeGreaterThan(200);
       expect(found).toEqual(expected);
@@ -79,6 +82,16 @@ test("a table that is too large is refused at once, with a command that works", 
   const [spec, out] = [await (await download).path(), join(folder, "large.csv")];
   await run(PROGRAM, "query", echo, "--spec", spec, "--format", "csv", "--out", out, "--jobs=2");
   expect((await readFile(out, "utf8")).trimEnd().split("\n")).toHaveLength(1_200_001);
+});
+
+test("a CSV table with letters beyond ASCII says that it is UTF-8", async ({ page, folder }) => {
+  const city = await record(join(folder, "city"), "tests/echo.c", [message(0, 7, "Köln")]);
+  await serve(city, async (link) => {
+    await open(page, link, { grain: "event" });
+    const download = page.waitForEvent("download");
+    await button(page, "CSV").click();
+    expect(await readFile(await (await download).path(), "utf8")).toMatch(/^\ufeffsink.*"Köln"/s);
+  });
 });
 
 test("a table says how much of a long text it cuts", async ({ page, folder }) => {

@@ -95,6 +95,8 @@ test("a growing run that is open stays itself when a later one takes its name", 
     await expect(page).toHaveURL(/text=order/);
     await expect(page.getByRole("heading", { level: 1 })).toContainText("restarted~");
     await expect(region(page, "Events")).toContainText("order of the first");
+    await page.reload();
+    await expect(region(page, "Events")).toContainText("order of the first");
   } finally {
     const exits = recorders.map((recorder) => once(recorder, "exit"));
     for (const recorder of recorders) recorder.stdin.end();

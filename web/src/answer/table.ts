@@ -174,7 +174,10 @@ export function csv({ names, records }: Table): Blob {
     return `${second}.${`${cell % 1_000_000_000n}`.padStart(9, "0")}Z`;
   };
   const lines = [names, ...records.map((record) => record.map(written))];
-  return new Blob(lines.map((line) => `${line.join(",")}\n`));
+  const texts = lines.map((line) => `${line.join(",")}\n`);
+  // Excel takes a file for UTF-8 only by its byte order mark.
+  const mark = texts.some((text) => /\P{ASCII}/u.test(text)) ? "\ufeff" : "";
+  return new Blob([mark, ...texts]);
 }
 
 export function parquet({ names, records, about }: Table): Blob {

@@ -1,7 +1,8 @@
 // An ID names one length of a run. While the run is being recorded, each new length has a new ID.
 
 import { useQuery } from "@tanstack/react-query";
-import { useRef } from "react";
+import { useEffect, useRef } from "react";
+import { adjust, useAddress } from "../address";
 import { api, body, failureOf, type Recording } from "./client";
 
 const describe = (id: string) => body(api.GET("/v1/recordings/{id}", { params: { path: { id } } }));
@@ -43,4 +44,18 @@ export function useNewestLength(id: string, claim?: string) {
     return opened.current;
   };
   return useQuery({ queryKey: ["newest length", id, claim], queryFn, gcTime: 0 });
+}
+
+/** The same for the address's run, whose claim it adds there: a name moves on, and an ID expires. */
+export function useAddressedRun(id: string) {
+  const [{ claim }, added] = [useAddress().settings, useRef<string>(undefined)];
+  const request = useNewestLength(id, claim === added.current ? undefined : claim);
+  const run = request.data;
+  const own = run && !run.earlier && (mayGrow(run) || run.id !== id) ? run.claim : undefined;
+  useEffect(() => {
+    if (claim || !own) return;
+    added.current = own;
+    adjust({ claim: own });
+  }, [claim, own]);
+  return request;
 }

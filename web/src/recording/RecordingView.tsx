@@ -2,7 +2,7 @@ import { useInfiniteQuery } from "@tanstack/react-query";
 import { useEffect, useMemo } from "react";
 import { link, useAddress } from "../address";
 import { api, body, type Excerpt, IS_LOCAL, type Recording } from "../api/client";
-import { mayGrow, useNewestLength } from "../api/recordings";
+import { mayGrow, useAddressedRun } from "../api/recordings";
 import { keyOf } from "../bytes/selection";
 import { Expired } from "../parts/Expired";
 import { Awaiting } from "../parts/Notice";
@@ -53,7 +53,7 @@ function useSearch(id: string) {
 export type Search = ReturnType<typeof useSearch>;
 
 export function RecordingView({ id }: { id: string }) {
-  const request = useNewestLength(id, useAddress().settings.claim);
+  const request = useAddressedRun(id);
   const earlier = request.data?.earlier;
   const recording = earlier ?? request.data;
   const clock = useMemo(() => clockOf(recording), [recording]);
