@@ -120,8 +120,8 @@ async fn an_etcd_that_goes_back_lists_no_dropped_length_and_drops_no_acknowledge
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fresh_length_stays_for_the_repair_of_its_answer_while_the_store_has_room() {
+/// Whether the fresh length of a stored answer stays once so many `percent` of the store are used.
+async fn stays_for_repair_at(percent: u64) -> bool {
     let fixture = Fixture::start().await;
     let catalog = &fixture.catalog.clone().with_asked_lengths_max(0);
     let mut service = Service::start(catalog).await;
@@ -136,9 +136,20 @@ async fn a_fresh_length_stays_for_the_repair_of_its_answer_while_the_store_has_r
     assert!(!seen.is_listed(catalog).await);
     answered.assert_whole(catalog).await;
 
-    crate::space::report(&fixture, 65).await;
+    crate::space::report(&fixture, percent).await;
     catalog.clean(u32::MAX).await.unwrap();
-    assert!(!answered.is_listed(catalog).await);
+    answered.is_listed(catalog).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_length_stays_for_the_repair_of_its_answer_while_the_store_has_room() {
+    assert!(stays_for_repair_at(64).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_length_stays_for_the_repair_of_its_answer_in_a_full_store() {
+    let stays = stays_for_repair_at(65).await;
+    contrail_testkit::open_bug("AB4", "it is gone", || assert!(stays, "it is gone"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
