@@ -240,6 +240,10 @@ impl Host {
         self.first_port() + port as u16
     }
 
+    pub(crate) fn storage_ports(&self) -> std::ops::RangeInclusive<u16> {
+        self.port(Port::Storage)..=self.port(Port::EtcdMetrics) - 1
+    }
+
     /// Its address, or for a pool the pattern of its nodes' addresses.
     pub(crate) fn certified_address(&self) -> String {
         match self.pool {

@@ -11,6 +11,7 @@ use contrail_settings::{COPIES_ASKED_KEY, COPIES_CONFIRMED_KEY, COPIES_MIN};
 
 use super::gates::{self, CLOSED};
 use super::map::Map;
+use super::rados::Patience;
 use super::{ADMINISTRATOR, Session, Setup, groups, tallies};
 use crate::cluster_file::Role;
 use crate::etcd;
@@ -33,9 +34,9 @@ pub(super) fn begin_confirming(setup: &Setup) -> Result<Sender<()>> {
 }
 
 fn confirm(setup: &Setup, log: &File, ended: &Receiver<()>) {
-    let mut last_problem = String::new();
+    let (mut confirmer, mut last_problem) = (Confirmer::default(), String::new());
     while ended.recv_timeout(POLL * 3) == Err(RecvTimeoutError::Timeout) {
-        let problem = match Confirmer::default().answer(setup, ended) {
+        let problem = match confirmer.answer(setup, ended) {
             Ok(()) => return,
             Err(error) => format!("uploads must wait: {error:#}"),
         };
@@ -60,7 +61,7 @@ impl Confirmer {
                 etcd.on_any(|member| member.await_write(COPIES_ASKED_KEY, asked_at))?;
                 continue;
             }
-            self.check_copies(setup)?;
+            self.check_copies(setup).inspect_err(|_| *self = Confirmer::default())?;
             etcd.on_any(|member| member.put(COPIES_CONFIRMED_KEY, &asked_at.to_string(), None))?;
         }
         Ok(())
@@ -69,7 +70,11 @@ impl Confirmer {
     fn check_copies(&mut self, setup: &Setup) -> Result<()> {
         let session = match &self.session {
             Some(session) => session,
-            None => self.session.insert(setup.connect(ADMINISTRATOR)?),
+            None => self.session.insert(Session::open_with(
+                &setup.file,
+                ADMINISTRATOR,
+                Patience::UntilNewMap,
+            )?),
         };
         let map = Map::read(session)?;
         if Some(map.epoch) != self.whole_at {

@@ -120,6 +120,10 @@ fn call(address: SocketAddr) -> io::Result<usize> {
 }
 
 impl Judge {
+    pub(super) fn knows_any(&self) -> bool {
+        !self.cuts.is_empty()
+    }
+
     /// Moves the lead away from the cuts that have lasted, and returns a daemon to do without.
     pub(super) fn step(&mut self, session: &Session, map: &Map) -> Result<Option<i32>> {
         if self.read_at.is_some_and(|at| at.elapsed() < READING_PERIOD) {

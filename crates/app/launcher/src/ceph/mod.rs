@@ -10,6 +10,7 @@ mod cut_writes;
 mod cuts;
 mod gates;
 mod gateway;
+mod grace;
 mod groups;
 mod history;
 mod keys;
@@ -33,6 +34,7 @@ mod scrubbing;
 mod searches;
 mod self_check;
 mod sidelines;
+mod silences;
 mod space;
 mod standstill;
 mod stopped_store;
@@ -114,7 +116,7 @@ impl Setup {
         let options = options.iter().map(|(name, value)| format!("{name} = \"{value}\"\n"));
         let mut text =
             format!("[global]\n{}\n{}", include_str!("ceph.conf"), String::from_iter(options));
-        let (grace, seconds) = referee::USUAL_GRACE;
+        let (grace, seconds) = grace::FOR_HEARTBEATS;
         if !config.cluster.ceph.contains_key(grace) {
             text += &format!("[mon]\n{grace} = {seconds}\n");
         }

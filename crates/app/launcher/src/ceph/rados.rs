@@ -4,8 +4,9 @@
 //! loaded when first used, so that `contrail` builds and runs on machines without Ceph.
 #![expect(unsafe_code, reason = "librados is a C library")]
 
-use std::ffi::{CString, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::ptr::null_mut;
@@ -20,16 +21,18 @@ use serde_json::{Value, json};
 
 use super::map::Map;
 
-/// Without these, a call waits for ever while the monitors have no quorum.
-const OPTIONS: [(&std::ffi::CStr, &std::ffi::CStr); 5] = [
+/// In seconds. Without these, a call waits for ever while the monitors have no quorum.
+const TIMEOUTS: [(&CStr, &CStr); 3] = [
     (c"client_mount_timeout", c"3"),
     (c"rados_mon_op_timeout", c"5"),
     (c"rados_osd_op_timeout", c"3"),
-    (c"log_to_stderr", c"false"),
-    (c"err_to_stderr", c"false"),
 ];
+const QUIET: [(&CStr, &CStr); 2] = [(c"log_to_stderr", c"false"), (c"err_to_stderr", c"false")];
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
+/// For a daemon's answer in a patient session.
+const PATIENT_WAIT: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(30);
+const MAP_CHECK_PERIOD: Duration = Duration::from_millis(500);
 
 type Handle = *mut c_void;
 type Text = *const c_char;
@@ -108,17 +111,37 @@ struct Place {
     acting: Vec<i32>,
 }
 
-/// A connection to the cluster, on which no call takes longer than [`CALL_LIMIT`].
+/// How long a session waits for answers.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Patience {
+    /// A few seconds.
+    Short,
+    /// For work that needs every daemon's answer, and would never end on starved machines if it began
+    /// again at each late one. A daemon is waited for until the map changes, which may excuse it.
+    UntilNewMap,
+}
+
+/// A connection to the cluster, on which no call waits for ever.
 pub(super) struct Session {
+    patience: Patience,
     connection: Option<Arc<Connection>>,
     last_map: Mutex<Option<Map>>,
 }
 
 impl Session {
     pub(super) fn open(configuration: &Path, user: &str) -> Result<Session> {
+        Session::open_with(configuration, user, Patience::Short)
+    }
+
+    pub(super) fn open_with(
+        configuration: &Path,
+        user: &str,
+        patience: Patience,
+    ) -> Result<Session> {
         let (configuration, user) = (configuration.to_owned(), user.to_owned());
-        let connection = bounded(CALL_LIMIT, move || Connection::open(&configuration, &user))?;
-        Ok(Session { connection: Some(Arc::new(connection)), last_map: Mutex::default() })
+        let connection =
+            bounded(CALL_LIMIT, move || Connection::open(&configuration, &user, patience))?;
+        Ok(Session { patience, connection: Some(Arc::new(connection)), last_map: Mutex::default() })
     }
 
     /// See [`Map::read`].
@@ -193,7 +216,22 @@ impl Session {
     ) -> Result<Answer> {
         let connection = self.connection()?;
         let (request, input) = (request.clone(), input.to_owned());
-        bounded(limit, move || connection.send(&to, &request, &input))
+        let is_patient =
+            self.patience == Patience::UntilNewMap && matches!(to, Addressee::Daemon(_));
+        let (call, began) = (move || connection.send(&to, &request, &input), Instant::now());
+        if !is_patient {
+            return bounded(limit, call);
+        }
+        let waits_on = || {
+            began.elapsed() < PATIENT_WAIT.start
+                || began.elapsed() < PATIENT_WAIT.end && self.has_newest_map()
+        };
+        bounded_unless(MAP_CHECK_PERIOD, waits_on, call)
+    }
+
+    fn has_newest_map(&self) -> bool {
+        let known = self.last_map().as_ref().map(|map| map.epoch);
+        Map::newest_epoch(self).is_ok_and(|newest| Some(newest) == known)
     }
 
     fn connection(&self) -> Result<Arc<Connection>> {
@@ -261,9 +299,20 @@ fn bounded<T: Send + 'static>(
     limit: Duration,
     call: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
+    bounded_unless(limit, || false, call)
+}
+
+fn bounded_unless<T: Send + 'static>(
+    limit: Duration,
+    waits_on: impl Fn() -> bool,
+    call: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || drop(sender.send(call())));
-    let outcome = receiver.recv_timeout(limit);
+    let mut outcome = receiver.recv_timeout(limit);
+    while matches!(outcome, Err(mpsc::RecvTimeoutError::Timeout)) && waits_on() {
+        outcome = receiver.recv_timeout(limit);
+    }
     #[cfg(target_env = "gnu")]
     skip_destructors_at_exit();
     outcome
@@ -307,10 +356,15 @@ unsafe impl Send for Connection {}
 unsafe impl Sync for Connection {}
 
 impl Connection {
-    fn open(configuration: &Path, user: &str) -> Result<Connection> {
+    fn open(configuration: &Path, user: &str, patience: Patience) -> Result<Connection> {
         let calls = CALLS.as_ref().map_err(|error| anyhow!("Ceph is not installed: {error}"))?;
         let path = CString::new(configuration.as_os_str().as_bytes())?;
         let user = CString::new(user)?;
+        let long = CString::new(PATIENT_WAIT.end.as_secs().to_string())?;
+        let timeouts = TIMEOUTS.map(|(name, short)| match patience {
+            Patience::Short => (name, short),
+            Patience::UntilNewMap => (name, &*long),
+        });
         let mut handle = null_mut();
         // SAFETY: the strings end in NUL and outlive the calls, which copy them. The handle is
         // used only once it has been created, and only `drop` releases it.
@@ -318,7 +372,7 @@ impl Connection {
             check((calls.create)(&mut handle, c"ceph".as_ptr(), user.as_ptr(), 0))?;
             let connection = Connection { calls, handle };
             check((calls.read_file)(handle, path.as_ptr())).context("bad Ceph options")?;
-            for (name, value) in OPTIONS {
+            for (name, value) in timeouts.into_iter().chain(QUIET) {
                 check((calls.set)(handle, name.as_ptr(), value.as_ptr()))?;
             }
             check((calls.connect)(handle)).context("no monitor lets us in")?;
@@ -434,6 +488,29 @@ mod tests {
                 && cluster.ceph("osd purge-actual", &purge).is_ok()
         }));
         assert!(session.query_daemon(0, &json!({ "prefix": "version" }), CALL_LIMIT).is_err());
+    }
+
+    #[test]
+    fn a_patient_session_gets_the_answer_of_a_daemon_that_stalls_for_seconds() {
+        let cluster = TestCluster::with_roles(0, &[Role::Monitor]).unwrap();
+        cluster.start("storage-0").unwrap();
+        let site = Site::open(cluster.client_file().parent().unwrap()).unwrap();
+        let options = site.find("storage-0").unwrap().run_folder().join(OPTIONS_FILE);
+        let open = || Session::open_with(&options, ADMINISTRATOR, Patience::UntilNewMap);
+        let session = until_answered(PATIENCE, open).unwrap();
+        // The map changes while the pools are made, which rightly ends a wait.
+        assert!(holds_within(PATIENCE, || {
+            until_answered(PATIENCE, || Map::read(&session)).unwrap();
+            cluster.pause("storage-0").unwrap();
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    std::thread::sleep(PATIENT_WAIT.start * 2);
+                    cluster.resume("storage-0").unwrap();
+                });
+                let question = json!({ "prefix": "perf dump", "logger": "osd" });
+                session.query_daemon(0, &question, PATIENT_WAIT.start).is_ok()
+            })
+        }));
     }
 
     /// The test runs itself as the processes that end.

@@ -2,9 +2,6 @@
 //!
 //! It [sidelines](super::sidelines) one that is far slower than its peers. And when two are lost,
 //! it has their objects copied elsewhere at once: some groups then have too few daemons to serve.
-//!
-//! A silent daemon may only be starved, and then marking it down adds work. A starved supervisor could
-//! not say so in time. So the monitors are patient, unless the other daemons have just been seen to be quick.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -15,15 +12,16 @@ use anyhow::{Result, ensure};
 use contrail_failover::pace::{SLOW_MIN, allowance};
 use contrail_settings::COPIES_MIN;
 use rand::seq::IteratorRandom;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::gates::{self, CLOSED, holds_up_any};
+use super::grace::{Grace, Override};
 use super::map::{Map, Rule, StorageDaemon};
 use super::pace::time_probes;
 use super::sidelines::{self, Commits, SIDELINED, STUCK_AFTER, Sidelining};
 use super::turns::Turns;
 use super::view::Probes;
-use super::{ADMINISTRATOR, Session, Setup, announcements, cuts, groups, pause};
+use super::{ADMINISTRATOR, Session, Setup, announcements, cuts, groups, pause, silences};
 use crate::cluster_file::COPIES_KEPT;
 use crate::supervisor::write_note;
 
@@ -39,22 +37,7 @@ const PEERS: usize = 3;
 const COMPARISONS: u32 = 4;
 const PEER_PROBE_LIMIT: Duration = Duration::from_secs(1);
 /// In seconds. A daemon that was wrongly marked down has announced itself by then.
-const URGENCY: Options = &[("mon_osd_down_out_interval", "2")];
-/// In seconds. A daemon that is truly frozen must still be passed over before a node's request gives up.
-pub(super) const USUAL_GRACE: (&str, &str) = (GRACE, "10");
-const GRACE: &str = "osd_heartbeat_grace";
-/// In seconds, as after which the daemons report a silent peer.
-const HASTE: Options = &[(GRACE, "2")];
-/// In seconds, for a daemon's word to the monitors while most hosts are slow.
-const PATIENCE: Options = &[("mon_osd_report_timeout", "30")];
-
-type Options = &'static [(&'static str, &'static str)];
-
-/// Options that the monitor has only for a while. Those that the cluster file sets are left alone.
-struct Override {
-    options: Options,
-    is_on: bool,
-}
+const URGENCY: (&str, u32) = ("mon_osd_down_out_interval", 2);
 
 struct Referee {
     setup: Setup,
@@ -68,8 +51,7 @@ struct Referee {
     followed_at: Instant,
     /// Ceph's own timer still does the marking, so `noout` holds, and a daemon that returns is in again.
     urgency: Override,
-    patience: Override,
-    haste: Override,
+    grace: Grace,
 }
 
 /// The comparisons of one daemon that has complained.
@@ -100,9 +82,8 @@ pub(super) fn begin(setup: &Setup) -> Result<Sender<()>> {
         spare_copy_at: None,
         counted_at: None,
         followed_at: Instant::now(),
-        urgency: Override { options: URGENCY, is_on: false },
-        patience: Override { options: PATIENCE, is_on: false },
-        haste: Override { options: HASTE, is_on: false },
+        urgency: Override::of(URGENCY.0),
+        grace: Grace::begin(setup)?,
     };
     let (running, ended) = mpsc::channel();
     std::thread::spawn(move || {
@@ -127,7 +108,7 @@ impl Referee {
     fn blame_nobody(&mut self) {
         self.trials.clear();
         // If this fails, the next step does it.
-        let _ = self.haste.switch(&self.setup, false);
+        let _ = self.grace.learn(|it| (it.others_quick_at, it.is_any_link_cut) = (None, false));
     }
 
     /// Returns the session for the next step.
@@ -135,7 +116,7 @@ impl Referee {
         let leads = self.setup.ask_daemon("mon_status")?["state"] == "leader";
         if !leads {
             self.blame_nobody();
-            self.urgency.switch(&self.setup, false)?;
+            self.urgency.set(&self.setup, None)?;
             if self.followed_at.elapsed() < FOLLOWING_PERIOD {
                 return Ok(session);
             }
@@ -146,17 +127,23 @@ impl Referee {
         let up = BTreeSet::from_iter(map.daemons.iter().filter(|it| it.is_up()).map(|it| it.id));
         let mut suspects = &sidelines::complaints(&session)? & &up;
         let are_all_slow = sidelines::are_all_slow(&up, &suspects);
-        self.patience.switch(&self.setup, are_all_slow)?;
+        self.grace.learn(|it| it.are_all_slow = are_all_slow)?;
         if !leads {
             return Ok(Some(session));
         }
-        let silent = reported_as_silent(&self.setup.ask_daemon("ops")?);
-        let is_to_blame =
-            !are_all_slow && !silent.is_empty() && are_most_quick(&session, &(&up - &silent));
-        self.haste.switch(&self.setup, is_to_blame)?;
+        let silent = silences::reports(&self.setup.ask_daemon("ops")?).into_keys().collect();
+        let others = &up - &silent;
+        let are_others_quick = !are_all_slow
+            && (COPIES_MIN..up.len()).contains(&others.len())
+            && are_most_quick(&session, &others);
+        self.grace.learn(|findings| {
+            findings.others_quick_at = are_others_quick.then(Instant::now);
+            findings.is_any_link_cut = self.cuts.knows_any();
+        })?;
         // Ceph marks them out one by one, and the last must not be left to the usual timer.
-        let tolerated = if self.urgency.is_on { 0 } else { COPIES_KEPT - COPIES_MIN };
-        self.urgency.switch(&self.setup, are_more_lost(&session, &map, tolerated)?)?;
+        let tolerated = if self.urgency.is_on() { 0 } else { COPIES_KEPT - COPIES_MIN };
+        let is_urgent = are_more_lost(&session, &map, tolerated)?;
+        self.urgency.set(&self.setup, is_urgent.then_some(URGENCY.1))?;
 
         let is_one_sidelined = !sidelines::read(&session, &map)?.is_empty();
         if are_all_slow || is_one_sidelined {
@@ -221,23 +208,6 @@ impl Referee {
     }
 }
 
-impl Override {
-    /// The options are set again each time, since a monitor that starts again has forgotten them.
-    fn switch(&mut self, setup: &Setup, is_wanted: bool) -> Result<()> {
-        self.is_on |= is_wanted;
-        let by_operator = &setup.process.config.cluster.ceph;
-        for (var, val) in self.options.iter().filter(|(var, _)| !by_operator.contains_key(*var)) {
-            if is_wanted {
-                setup.tell_daemon(&json!({ "prefix": "config set", "var": var, "val": [val] }))?;
-            } else if self.is_on {
-                setup.tell_daemon(&json!({ "prefix": "config unset", "var": var }))?;
-            }
-        }
-        self.is_on = is_wanted;
-        Ok(())
-    }
-}
-
 /// Whether more than `tolerated` daemons are down with objects placed on them, and others could stand in.
 fn are_more_lost(session: &Session, map: &Map, tolerated: usize) -> Result<bool> {
     let down = Vec::from_iter(map.daemons.iter().filter(|it| it.is_in() && !it.is_up()));
@@ -252,15 +222,6 @@ fn are_more_lost(session: &Session, map: &Map, tolerated: usize) -> Result<bool>
         && !pause::has_begun(map, &Rule::read_all(session)?)
         // Some groups would go on by the word of one daemon.
         && Probes::take(session)?.are_all_sound())
-}
-
-/// The leading monitor keeps each report among its `requests` until it acts on it.
-fn reported_as_silent(requests: &Value) -> BTreeSet<i32> {
-    let target = |request: &Value| {
-        let report = request["description"].as_str()?.strip_prefix("osd_failure(failed")?;
-        report.split_once(" osd.")?.1.split(' ').next()?.parse().ok()
-    };
-    requests["ops"].as_array().into_iter().flatten().filter_map(target).collect()
 }
 
 fn are_most_quick(session: &Session, daemons: &BTreeSet<i32>) -> bool {

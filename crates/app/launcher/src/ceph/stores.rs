@@ -196,7 +196,7 @@ impl Store {
             format!("--public-addr={}", first.ip()),
             format!("--cluster-addr={}", first.ip()),
             format!("--ms-bind-port-min={}", first.port()),
-            format!("--ms-bind-port-max={}", host.port(Port::EtcdMetrics) - 1),
+            format!("--ms-bind-port-max={}", host.storage_ports().end()),
             format!("--crush-location=root=default host={}", process.name),
         ]);
         Ok(command)

@@ -162,7 +162,7 @@ impl Store {
     }
 
     /// Stands in for a cut between the daemon and its neighbours, while the monitors hear all.
-    fn make_ignore_heartbeats(&self, name: &str) {
+    pub(super) fn make_ignore_heartbeats(&self, name: &str) {
         self.set_option(name, "osd_debug_drop_ping_duration", "1000000");
         self.set_option(name, "osd_debug_drop_ping_probability", "1");
     }

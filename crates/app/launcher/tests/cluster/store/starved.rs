@@ -20,6 +20,12 @@ impl Store {
         eventually(option, ask).contains(&format!("\"{value}\""))
     }
 
+    /// A daemon complains once a second of each silent peer.
+    fn complaints_of(&self, name: &str) -> usize {
+        let log = std::fs::read_to_string(self.cluster.status(name).unwrap().log).unwrap();
+        log.matches("heartbeat_check: no reply").count()
+    }
+
     /// Stalls each group in turn, and meanwhile adds to the `written` objects. Returns their new number.
     fn write_through_stalls(&self, groups: &[&[&str]], mut written: u64) -> u64 {
         std::thread::scope(|scope| {
@@ -63,13 +69,10 @@ fn one_of_the_last_three_storage_daemons_is_not_marked_down_for_a_stall() {
     store.write(0..OBJECTS);
     // A long stall of this machine may get any daemon marked down for want of beacons, and rightly.
     let verdicts = || store.logs_of_monitors().matches("reporters from different host").count();
-    let reports = |name: &str| {
-        let log = std::fs::read_to_string(store.cluster.status(name).unwrap().log).unwrap();
-        log.matches("heartbeat_check: no reply").count()
-    };
+    let reports = |name| store.complaints_of(name);
     let (verdicts_before, reports_before) = (verdicts(), DISKS.map(reports));
     store.cluster.pause(DISKS[2]).unwrap();
-    // A daemon complains once a second, so the monitors have had time to act by the third.
+    // The monitors have had time to act by the third.
     let has_reported = |index: usize| reports(DISKS[index]) >= reports_before[index] + 3;
     let is_over = || (3..DISKS.len()).all(has_reported) || store.count("up") < 3;
     eventually("the reports", || is_over().then_some(()).ok_or(()));
@@ -78,10 +81,27 @@ fn one_of_the_last_three_storage_daemons_is_not_marked_down_for_a_stall() {
 }
 
 #[test]
+fn live_storage_daemons_that_all_miss_their_heartbeats_are_not_marked_down() {
+    const SECONDS: usize = 15;
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    let count = |text| store.logs_of_monitors().matches(text).count();
+    let verdicts = || count(">= grace 2.") + count(">= grace 10.");
+    let (verdicts_before, complaints_before) = (verdicts(), store.complaints_of(DISKS[0]));
+    let reasons_before = count("get less time");
+    DISKS.iter().for_each(|name| store.make_ignore_heartbeats(name));
+    let enough = complaints_before + SECONDS * (DISKS.len() - 1);
+    let is_over = || store.complaints_of(DISKS[0]) >= enough || store.count("up") < 5;
+    eventually("the reports", || is_over().then_some(()).ok_or(()));
+    // A long stall of this machine may truly freeze a daemon, or hold up the loop above.
+    assert!(verdicts() == verdicts_before || count("get less time") > reasons_before);
+}
+
+#[test]
 fn a_silent_storage_daemon_gets_longer_while_all_hosts_are_slow() {
     let store = Store::start();
     let is_patient = |index| {
-        store.monitor_has(index, "osd_heartbeat_grace", "10")
+        store.monitor_has(index, "osd_heartbeat_grace", "60")
             && store.monitor_has(index, "mon_osd_report_timeout", "30")
     };
     eventually("a longer grace", || {
