@@ -30,6 +30,8 @@ const ORDERS_PERIOD: Duration = Duration::from_secs(1);
 const ORDERS_SPACING: Duration = Duration::from_millis(200);
 /// No further object is looked for after this, so the daemon is back before its copies are moved.
 const STOP_LIMIT: Duration = Duration::from_secs(15);
+/// On a slow machine it is as long as so many runs of the tool, or the restarts would take most of the time.
+const RUNS_PER_STOP_MIN: u32 = 8;
 /// A daemon that has been about to join for this long is not waited for.
 const QUEUE_PATIENCE: Duration = Duration::from_secs(60);
 /// A copy that could not be read is tried again after this, and then after twice as long.
@@ -76,7 +78,7 @@ struct Order {
 }
 
 /// A disk may get an object from a holder that returns. So a finding lapses when this grows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Occasion {
     /// The epoch at which the group last had all its copies.
     clean_at: u64,
@@ -154,14 +156,19 @@ impl Inquiry {
     }
 
     pub(super) fn order_search(&self, session: &Session, group: &str) -> Result<()> {
-        let order =
-            Order { occasion: self.occasion(), daemons: &self.present() - &self.claimants() };
-        let is_given = ORDERS.read::<String, Order>(session)?.get(group) == Some(&order);
-        if is_given || self.unfound.objects.is_empty() {
+        let given = ORDERS.read::<String, Order>(session)?.remove(group);
+        let order = self.order_after(given.as_ref());
+        if given.as_ref() == Some(&order) || self.unfound.objects.is_empty() {
             Ok(())
         } else {
             ORDERS.put(session, group, &order)
         }
+    }
+
+    /// Each daemon is absent during its own search, which must not take back what the others were asked for.
+    fn order_after(&self, given: Option<&Order>) -> Order {
+        let occasion = self.occasion().max(given.map(|it| it.occasion).unwrap_or_default());
+        Order { occasion, daemons: &self.present() - &self.claimants() }
     }
 
     /// `None` until that disk has been searched.
@@ -348,6 +355,7 @@ fn watch_orders(setup: Setup) -> Receiver<bool> {
 
 fn search(store: &StoppedStore<'_>, errands: &mut [Errand]) -> Result<()> {
     let (began, groups) = (Instant::now(), store.groups()?);
+    let limit = STOP_LIMIT.max(began.elapsed() * RUNS_PER_STOP_MIN);
     // So copies that stay unreadable do not take all the time of each stop.
     errands.shuffle(&mut rand::rng());
     for Errand { group, objects, finding } in errands {
@@ -363,13 +371,34 @@ fn search(store: &StoppedStore<'_>, errands: &mut [Errand]) -> Result<()> {
         finding.objects.extend(unlisted.iter().map(|object| (object.need, Found::Nothing)));
         for object in others {
             finding.objects.insert(object.need, store.look_for(group, object)?);
-            if began.elapsed() > STOP_LIMIT {
+            if began.elapsed() > limit {
                 break;
             }
         }
-        if began.elapsed() > STOP_LIMIT {
+        if began.elapsed() > limit {
             break;
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_daemon_that_stops_for_its_search_does_not_weaken_the_order() {
+        let order = |absent: &[i32], clean_at, given| {
+            let all = json!({
+                "objects": [], "more": false, "state": "", "peer_info": [], "recovery_state": [],
+                "absent": absent, "clean_at": clean_at, "findings": {},
+            });
+            Inquiry::from_json(&all).unwrap().order_after(given)
+        };
+        let first = order(&[], 1, None);
+        assert!(order(&[2], 1, Some(&first)).occasion.are_all_present);
+        assert!(!order(&[2], 2, Some(&first)).occasion.are_all_present);
+    }
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::groups::{self, Group};
@@ -104,6 +104,11 @@ impl Troubles {
         name: &str,
     ) -> Result<BTreeSet<i32>> {
         let inquiry = Inquiry::open(session, map, name)?;
+        // It lists none while its daemons meet, which says nothing about their disks.
+        ensure!(
+            !inquiry.unfound.objects.is_empty(),
+            "the group {name} names no unfound objects now"
+        );
         if cut_writes::are_proven(map, name, &inquiry) {
             if self.searched_again.contains(name) {
                 cut_writes::take_back(session, map, name, &inquiry)?;
