@@ -47,6 +47,7 @@ struct Statistics {
     avail_no_missing: Vec<String>,
     stat_sum: Sums,
     last_became_active: String,
+    last_fresh: String,
 }
 
 #[derive(Debug, Default, Deserialize)]
@@ -75,8 +76,17 @@ impl Group {
         self.is("active") && *self.scrubbed_at() > *self.info.stats.last_became_active
     }
 
+    /// A scrub that ends from now on has a later time, by the clock of the group's leader.
+    pub(super) fn latest_time(&self) -> &str {
+        self.scrubbed_at().max(&self.info.stats.last_fresh)
+    }
+
+    pub(super) fn has_objects(&self) -> bool {
+        self.info.stats.stat_sum.num_objects != 0
+    }
+
     pub(super) fn has_objects_on(&self, daemon: i32) -> bool {
-        self.acting.contains(&daemon) && self.info.stats.stat_sum.num_objects != 0
+        self.acting.contains(&daemon) && self.has_objects()
     }
 
     /// Whether a scrub has found damage that is not mended yet.

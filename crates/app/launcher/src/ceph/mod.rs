@@ -28,6 +28,7 @@ mod placement;
 mod plan;
 mod pools;
 mod rados;
+mod reading;
 mod referee;
 mod reserve;
 mod scrubbing;
@@ -217,13 +218,18 @@ fn needed(key: &Option<Secret>) -> Result<&Secret> {
         .context("this host config lacks a key for its roles: run `contrail cluster init` again")
 }
 
-/// Succeeds if every object in the store has all its copies, and those on returned disks have been read.
+/// Succeeds if every object in the store has all its copies, and they have just been read.
 pub(crate) fn check_copies(site: &Site) -> Result<()> {
     let session = connect_as_operator(site)?;
-    // A scrub may end with damage, or a daemon join, while the groups are asked.
-    let were_read = scrubbing::check_all_read(&session);
-    groups::check_all_copies(&session).and(were_read)?;
-    scrubbing::check_all_read(&session)
+    groups::check_all_copies(&session)?;
+    // First, so that the scrubs of a returned disk count for it.
+    let reading = reading::Reading::resume_or_begin(&session);
+    let mut reading = scrubbing::check_all_read(&session).and(reading)?;
+    reading.await_end(&session)?;
+    // A scrub may have ended with damage, or a daemon joined.
+    groups::check_all_copies(&session)?;
+    scrubbing::check_all_read(&session)?;
+    reading.use_up(&session)
 }
 
 /// Lets the storage daemons that are waiting go on without those that they wait for. If this one

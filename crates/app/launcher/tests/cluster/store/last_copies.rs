@@ -265,9 +265,8 @@ fn nobody_vouches_for_a_copy_that_has_rotted_under_a_running_daemon() {
     let holders =
         || Vec::from_iter(DISKS.into_iter().filter(|name| !store.spots(name, 0).is_empty()));
     let holder = eventually("four copies", || holders().get(3).copied().ok_or(()));
+    eventually("an earlier reading", || store.cluster.check_copies());
     store.spots(holder, 0).iter().try_for_each(Spot::flip).unwrap();
-    open_bug("K6", "it vouches", || {
-        eventually("all copies", || store.cluster.check_copies());
-        assert!(holders().contains(&holder), "it vouches for a rotted copy");
-    });
+    eventually("all copies", || store.cluster.check_copies());
+    assert!(holders().contains(&holder), "it vouches for a rotted copy");
 }
