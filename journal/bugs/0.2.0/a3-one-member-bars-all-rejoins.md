@@ -1,4 +1,4 @@
-# A3. A member of etcd that failed while it rejoined kept all others out (half open)
+# A3. A member of etcd that failed while it rejoined kept all others out (open for two such members)
 
 **Found by** the tester of the promises.
 
@@ -8,6 +8,10 @@
 
 **Fix.** A report lapses after 30 s unless the guard renews it. The others then remove that learner.
 
-**Left.** If the member falls silent between taking the place and giving up its vote, the others wait until it is started, if only on an empty machine. It may only be frozen, and give up its vote later, which would make the quorum too small. `status` says so.
+**Its first moment.** A member that falls silent between taking the place and giving up its vote may only be frozen, and give it up later, which would make the quorum too small. So the others waited for it.
+Now the next member removes that vote for it, by its ID, while the learner still holds the place. A late removal then finds nothing.
 
-**Test.** `a_guard_that_hangs_falls_silent`. `a_member_that_may_yet_give_up_its_vote_keeps_the_learners_place` shows the wait that is left.
+**Left.** With five members, if a second one has lost its vote in a rejoin that was cut short too, the silent one must first give that back. To do so for it could add the vote twice. The second then waits, and `status` says so.
+
+**Test.** `a_guard_that_hangs_falls_silent`. `a_member_that_may_yet_give_up_its_vote_keeps_the_learners_place` demanded the wait, and is replaced by
+`a_member_that_may_yet_give_up_its_vote_loses_it_before_the_learners_place`. `a_member_whose_rejoin_was_cut_short_gets_back_in_beside_another_such` is expected to fail.

@@ -14,8 +14,10 @@ We rejected taking a lagging member's vote away, so that it would have to rejoin
 
 **Cost.** A mended key gets a new revision, so a change that races with the mending is made again.
 
-**Left.** Damage that also takes a record's key cannot be written back, since etcd crashes on such a database. The cluster then waits for `accept-loss`, and goes on from the sound store.
-That loses only what was acknowledged in the moment for which the damaged member led.
+**Damage that also takes a record's key** cannot be written back, since etcd crashes on such a database. The cluster then waited for `accept-loss`, which lost what the damaged member alone had logged.
+Now a member whose log must lead, and whose database is damaged, first copies a waiting member's sound database through that one's guard (`etcd/borrowing.rs`). It hides its own later snapshots, so etcd applies the rest of the log.
+That adds a request to the guards' protocol, which an older guard does not answer. It needs a log that goes back to the sound database: etcd keeps five snapshots, 10,000 entries apart.
+`damage_that_no_daemon_can_run_on_needs_no_operator_once_all_members_are_back` and `the_only_sound_database_and_the_only_whole_logs_are_put_together` show it.
 
 **Tests.** `a_member_that_etcd_sends_a_damaged_value_writes_back_the_one_that_it_had`, `the_last_member_with_a_sound_value_writes_it_back_when_it_rejoins` and `it_does_so_after_a_blackout_too` failed before the fix.
-`damage_that_no_daemon_can_run_on_leaves_the_sound_store_to_an_operator` shows the wait that is left.
+`damage_that_no_daemon_can_run_on_leaves_the_sound_store_to_an_operator` shows the wait for a member that has crashed, and that nobody starts again.

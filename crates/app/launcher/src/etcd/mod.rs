@@ -1,6 +1,7 @@
 //! One etcd member, under the rejoin guard.
 
 pub(crate) mod backup;
+mod borrowing;
 mod client;
 mod damage;
 mod database;
@@ -275,6 +276,14 @@ impl Voter for Member<'_> {
             other => *other = Some((path.clone(), HeldDatabase::open(&path)?)),
         }
         Ok(())
+    }
+
+    fn database(&self, store: &Store) -> Option<PathBuf> {
+        Some(database_path(&store.folder))
+    }
+
+    fn adopt(&self, store: &Store, borrowed: tempfile::NamedTempFile) -> Result<()> {
+        borrowing::adopt(&store.folder, borrowed)
     }
 
     fn others_have_quorum(&self, reports: &Reports) -> bool {

@@ -27,9 +27,8 @@ impl Member<'_> {
             return Ok(members);
         }
         for host in self.hosts() {
-            let voters = members.iter().filter(|member| !member.is_learner).count();
             let has_vote = self.voter_named(&host.process_name(Role::Etcd), &members).is_some();
-            if !has_vote && voters <= voters_min(self.hosts().count()) {
+            if !has_vote && !self.has_vote_to_spare(&members) {
                 // No daemon casts this vote, unless that member is called as a second.
                 members = sponsor.add_voter(&self.next_url(host, &earlier))?;
             }
@@ -38,6 +37,11 @@ impl Member<'_> {
             Some(own) => sponsor.remove(own),
             None => Ok(members),
         }
+    }
+
+    fn has_vote_to_spare(&self, members: &[Listed]) -> bool {
+        members.iter().filter(|member| !member.is_learner).count()
+            > voters_min(self.hosts().count())
     }
 
     fn remove_if_abandoned(
@@ -50,16 +54,24 @@ impl Member<'_> {
         if name != self.process.name {
             // Reports from before the listing could miss a rejoin that has just begun, and those
             // from after it one that has just ended.
-            let phase = gather().remove(&name).flatten();
+            let mut reports = gather();
+            let phase = reports.remove(&name).flatten();
             ensure!(sponsor.has_quorum(), "the others have lost their quorum");
             let members = sponsor.members()?;
             let is_left = members.iter().any(|it| it.id == learner.id && it.is_learner);
             ensure!(is_left && phase != Some(Phase::Joining), "{name} is catching up first");
-            // It may only be frozen, and give up its vote when it wakes.
-            ensure!(
-                phase.is_some() || self.voter_named(&name, &members).is_none(),
-                "{name} fell silent while it rejoined: start it, if only on an empty machine"
-            );
+            // It may only be frozen, and give up its vote when it wakes. So that is done for it now, while it
+            // holds the place, unless it has other votes to give back first, or the quorum needs its own.
+            if let Some(vote) = self.voter_named(&name, &members).filter(|_| phase.is_none()) {
+                let serving =
+                    reports.values().filter(|it| matches!(it, Some(Phase::Serving { .. })));
+                ensure!(serving.count() * 2 > self.hosts().count(), "too few members answer");
+                ensure!(
+                    self.has_vote_to_spare(&members),
+                    "{name} fell silent while it rejoined: start it, if only on an empty machine"
+                );
+                sponsor.remove(vote)?;
+            }
         }
         sponsor.remove(learner).map(drop)
     }
@@ -90,6 +102,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::process::State;
     use crate::site::holds_within;
     use crate::testing::TestCluster;
 
@@ -112,17 +125,45 @@ mod tests {
         }));
     }
 
-    #[test]
-    fn a_member_that_may_yet_give_up_its_vote_keeps_the_learners_place() {
-        let cluster = TestCluster::five(Role::Etcd).unwrap();
-        ["etcd-3", "etcd-4"].iter().for_each(|name| cluster.kill(name).unwrap());
-        add_learner_beside_vote(&cluster, "etcd-3");
+    /// Whether `etcd-4` gets back in, while `etcd-3` is dead with a learner beside its vote.
+    fn rejoins_beside_a_dead_learner(cluster: &TestCluster) -> bool {
+        add_learner_beside_vote(cluster, "etcd-3");
         cluster.begin_start("etcd-4").unwrap();
+        let mut is_ready = false;
         assert!(holds_within(PATIENCE, || {
             let status = cluster.status("etcd-4").unwrap();
-            assert_eq!(status.pid, None);
-            status.detail.contains("etcd-3 fell silent")
+            is_ready = status.state == State::Ready;
+            is_ready || status.detail.contains("etcd-3 fell silent")
         }));
+        is_ready
+    }
+
+    fn five_with_two_dead() -> TestCluster {
+        let cluster = TestCluster::five(Role::Etcd).unwrap();
+        ["etcd-3", "etcd-4"].iter().for_each(|name| cluster.kill(name).unwrap());
+        cluster
+    }
+
+    #[test]
+    fn a_member_that_may_yet_give_up_its_vote_loses_it_before_the_learners_place() {
+        let cluster = five_with_two_dead();
+        let members = || cluster.etcd_client()?.on_any(|other| other.members());
+        let mut founders = Vec::new();
+        assert!(holds_within(PATIENCE, || members().map(|all| founders = all).is_ok()));
+        let dead = format!("https://{}:", cluster.etcd_address("etcd-3").unwrap().ip());
+        let vote = founders.iter().find(|it| it.urls[0].starts_with(&dead)).unwrap().id;
+        assert!(rejoins_beside_a_dead_learner(&cluster));
+        let is_gone = |members: Vec<Listed>| members.iter().all(|it| it.id != vote);
+        assert!(holds_within(PATIENCE, || members().is_ok_and(is_gone)));
+        cluster.start_roles(&[Role::Etcd]).unwrap();
+    }
+
+    #[test]
+    fn a_member_whose_rejoin_was_cut_short_gets_back_in_beside_another_such() {
+        let cluster = five_with_two_dead();
+        assert!(holds_within(PATIENCE, || cluster.etcd_remove("etcd-4").is_ok()));
+        let has_rejoined = rejoins_beside_a_dead_learner(&cluster);
+        contrail_testkit::open_bug("A3", "it waits", || assert!(has_rejoined, "it waits"));
         cluster.start_roles(&[Role::Etcd]).unwrap();
     }
 

@@ -8,7 +8,7 @@
 //!   It starts on an empty store, and votes once it has caught up.
 //! - **Lead.** There is no quorum, every member has stopped and shown how far its log goes, and
 //!   this one goes furthest. It alone starts on the store that it has. A minority whose stores are
-//!   damaged, or whose disks are full, is passed over.
+//!   damaged, or whose disks are full, is passed over. If a damaged one must lead, it borrows a sound database.
 //! - **Second.** The leader needs votes, and names just enough members to make a majority with
 //!   it. They start on empty stores. Being a minority, they can elect nobody without it.
 //!
@@ -31,13 +31,14 @@ mod rules;
 mod stamp;
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
+use tempfile::NamedTempFile;
 
 use self::checkup::Checkup;
 pub(crate) use self::consent::{accept_loss, is_holding_back};
@@ -90,6 +91,14 @@ pub(crate) trait Voter {
     }
     /// The same, if the daemon has replaced its data by another member's since the last call.
     fn mend_after_own_copying(&self, _store: &Store) -> Result<()> {
+        Ok(())
+    }
+    /// The file of a stopped member's `store` on which another member could run.
+    fn database(&self, _store: &Store) -> Option<PathBuf> {
+        None
+    }
+    /// Replaces that file by another member's, if the log in `store` can go on from it.
+    fn adopt(&self, _store: &Store, _borrowed: NamedTempFile) -> Result<()> {
         Ok(())
     }
     /// Whether the other members can commit without this one.
@@ -194,6 +203,7 @@ impl<'a, V: Voter> Guard<'a, V> {
                 ticket: self.ticket,
                 remembers: self.disk.remembered_generations(),
             };
+            self.exchange.lend(contents.furthest.as_ref().and_then(|store| voter.database(store)));
             self.exchange.publish_about(waiting.clone(), &stamp);
             if Instant::now() < not_before {
                 self.supervisor.pause()?;
@@ -414,6 +424,18 @@ impl<'a, V: Voter> Guard<'a, V> {
             None => self.disk.create_empty(generation, &contents)?,
         };
         let store = Store { generation: generation.clone(), ..found.clone() };
+        for lender in rules::lenders(name, seen) {
+            match self.borrow(lender, &store) {
+                Ok(()) => {
+                    self.supervisor
+                        .note(&format!("replaced its damaged database by that of {lender}"));
+                    break;
+                }
+                Err(error) => {
+                    self.supervisor.note(&format!("cannot use the database of {lender}: {error:#}"))
+                }
+            }
+        }
         let command = match contents.furthest {
             Some(_) => self.voter.resume(&store)?,
             None => self.voter.found(&store)?,
@@ -434,6 +456,12 @@ impl<'a, V: Voter> Guard<'a, V> {
         led?;
         self.establish(&store)?;
         Ok((daemon, store))
+    }
+
+    fn borrow(&self, lender: &str, store: &Store) -> Result<()> {
+        let copy = NamedTempFile::new_in(&store.folder)?;
+        self.exchange.borrow(lender, copy.as_file())?;
+        self.voter.adopt(store, copy)
     }
 
     fn start(&mut self, store: &Store, command: Command) -> Result<Daemon<'a>> {

@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use super::generation::{self, Generation, Number};
-use super::report::{Holding, Log, Phase, Position, Reports, Seconds, Ticket};
+use super::report::{Damage, Holding, Log, Phase, Position, Reports, Seconds, Ticket};
 
 /// Far longer than an election takes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
@@ -103,6 +103,18 @@ fn choose_leader<'a>(waiting: &[Candidate<'a>], members: usize) -> Option<Candid
     };
     let levels = BTreeSet::from_iter(logs().map(|log| log.damage));
     levels.into_iter().find_map(best_within).or_else(|| waiting.iter().copied().max_by_key(merit))
+}
+
+/// If the store of `leader` is damaged, the members whose stores are sound, and of the same history.
+pub(super) fn lenders<'a>(leader: &str, reports: &'a Reports) -> Vec<&'a String> {
+    let log_of = |name: &str| reports[name].as_ref().and_then(log);
+    let Some(own) = log_of(leader).filter(|own| own.damage > Damage::NONE) else {
+        return Vec::new();
+    };
+    let fits = |other: &Log| {
+        other.damage == Damage::NONE && other.generation.number == own.generation.number
+    };
+    reports.keys().filter(|name| log_of(name).is_some_and(fits)).collect()
 }
 
 /// The one generation in which members serve that have not been given up.

@@ -177,3 +177,33 @@ fn damage_that_no_daemon_can_run_on_leaves_the_sound_store_to_an_operator() {
     });
     await_the_sound_value(&cluster);
 }
+
+/// `cluster run` starts a member that has crashed again, as this test does.
+#[test]
+fn damage_that_no_daemon_can_run_on_needs_no_operator_once_all_members_are_back() {
+    let cluster = let_a_damaged_follower_lead(true, -60..452);
+    eventually("going on", || {
+        MEMBERS.iter().try_for_each(|name| cluster.begin_start(name))?;
+        cluster.etcd_get(KEY)
+    });
+    await_the_sound_value(&cluster);
+}
+
+#[test]
+fn the_only_sound_database_and_the_only_whole_logs_are_put_together() {
+    let cluster = TestCluster::etcd(0).unwrap();
+    eventually("writing", || cluster.etcd_put(KEY, &value()));
+    // Once a later write is in the file, so is the whole transaction that has the value.
+    for text in [VALUE_START, "a later write"] {
+        eventually("the write", || places(&cluster, "etcd-2", text).pop().ok_or(()));
+        eventually("writing", || cluster.etcd_put("filler", "a later write"));
+    }
+    cluster.kill("etcd-2").unwrap();
+    write_until(&cluster, || MEMBERS[..2].iter().all(|name| has_snapshot(&cluster, name)));
+    eventually("writing", || cluster.etcd_put("last", "saved"));
+    cluster.kill_all().unwrap();
+    MEMBERS[..2].iter().for_each(|name| spoil(&cluster, name, -60..452));
+    cluster.start_roles(&[Role::Etcd]).unwrap();
+    check_all_are_sound(&cluster);
+    assert_eq!(eventually("reading", || cluster.etcd_get("last")).unwrap(), "saved");
+}
