@@ -159,14 +159,16 @@ impl Tokens {
         let issued_by = Some(issued_by.into());
         let token = Token { user, administrator, groups, issued_by, ..Token::default() };
         let valid_seconds = valid_seconds.unwrap_or(DEFAULT_VALID_SECONDS).into();
-        self.create(token, secret, valid_seconds, &copy, BTreeSet::new()).await
+        self.create(token, secret, valid_seconds, &copy, BTreeSet::new(), None).await
     }
 
+    /// `record` goes under the [`session_key`], in the same write as the token.
     pub(crate) async fn begin_session(
         &self,
         identity: Identity,
         secret: Secret,
         session_seconds: u64,
+        record: Option<Vec<u8>>,
     ) -> Result<IssuedToken, ApiError> {
         let Identity { user, account, membership: Membership { groups, administrator } } = identity;
         if user == FIRST_ADMINISTRATOR {
@@ -192,7 +194,7 @@ impl Tokens {
         };
         let ends = surplus(signed_out).into_iter().chain(surplus(others)).collect();
         let token = Token { user, administrator, groups, signed_on: true, ..Token::default() };
-        self.create(token, secret, session_seconds, &copy, ends).await
+        self.create(token, secret, session_seconds, &copy, ends, record).await
     }
 
     /// An entry that has changed since `copy` is not forgotten, since it may have been revoked.
@@ -203,6 +205,7 @@ impl Tokens {
         valid_seconds: u64,
         copy: &TableCopy,
         mut forgotten: BTreeSet<String>,
+        session_record: Option<Vec<u8>>,
     ) -> Result<IssuedToken, ApiError> {
         token.expires_unix_seconds =
             Some((unix_milliseconds() / 1000).saturating_add(valid_seconds));
@@ -216,8 +219,9 @@ impl Tokens {
             let changes = Vec::from_iter(deletions.into_iter().chain(sign_out));
             TxnOp::txn(Txn::new().when([unchanged]).and_then(changes))
         };
-        let deletions = forgotten.iter().map(delete).collect();
-        self.write(&entry, vec![entry.is_new()], deletions).await?;
+        let record = session_record.map(|it| TxnOp::put(session_key(&entry.token.id), it, None));
+        let changes = forgotten.iter().map(delete).chain(record).collect();
+        self.write(&entry, vec![entry.is_new()], changes).await?;
         self.add_to_ledger(&entry).await;
         self.catalog.leave_mark_soon();
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })

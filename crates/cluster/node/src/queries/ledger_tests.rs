@@ -321,7 +321,7 @@ async fn a_rollback_gives_no_session_its_groups_back_and_hides_none_from_a_revoc
     let sign_on = async |user: &str| {
         let membership = member(&["sre", "staff"]);
         let identity = Identity { membership, ..identity(user, "issuer", user) };
-        tokens.begin_session(identity, Secret::generate(), 3600).await.unwrap()
+        tokens.begin_session(identity, Secret::generate(), 3600, None).await.unwrap()
     };
     let eve = sign_on("eve").await;
     let snapshot = node.snapshot().await;

@@ -154,13 +154,10 @@ impl Sessions {
         secret: Secret,
     ) -> Result<SignOnOutcome, ApiError> {
         let Confirmation { identity, grant, session_seconds } = confirmation;
-        let sealed_grant = grant.map(|grant| seal(&grant, &secret));
-        let issued = self.tokens.begin_session(identity, secret, session_seconds).await?;
-        if let Some(sealed_grant) = sealed_grant {
-            let record = self.confirmed_record(sealed_grant, unix_milliseconds());
-            let put = TxnOp::put(session_key(&issued.token.id), encode(&record), None);
-            self.etcd.txn(Txn::new().and_then([put])).await.map_err(unavailable)?;
-        }
+        let record = grant.map(|grant| {
+            encode(&self.confirmed_record(seal(&grant, &secret), unix_milliseconds()))
+        });
+        let issued = self.tokens.begin_session(identity, secret, session_seconds, record).await?;
         Ok(SignOnOutcome::Issued(issued))
     }
 

@@ -426,6 +426,10 @@ async fn a_sign_on_whose_reply_is_lost_can_be_repeated() {
     let SignOnOutcome::Issued(issued) = repeat(&secret).await.unwrap() else { panic!("pending") };
     assert_eq!((&*issued.secret, &*issued.token.user), (secret.reveal(), "ann@example.com"));
     assert_eq!(company.provider.state().forms.len(), 1, "the code was shown twice");
+    let made_at =
+        async |key: String| company.etcd.get(&key).await.unwrap().unwrap().create_revision();
+    let id = &issued.token.id;
+    assert_eq!(made_at(session_key(id)).await, made_at(format!("/contrail/tokens/{id}")).await);
 
     assert_eq!(repeat(&Secret::generate()).await.unwrap_err().code, ErrorCode::Unauthenticated);
     company.tokens().sign_out(&issued.token.id).await.unwrap();

@@ -67,7 +67,7 @@ async fn issue(tokens: &Tokens, valid_seconds: u32) -> IssuedToken {
 
 async fn session_of_ann(tokens: &Tokens, session_seconds: u64) -> IssuedToken {
     tokens
-        .begin_session(identity("ann", "issuer", "1"), Secret::generate(), session_seconds)
+        .begin_session(identity("ann", "issuer", "1"), Secret::generate(), session_seconds, None)
         .await
         .unwrap()
 }
@@ -241,7 +241,7 @@ async fn a_name_stays_with_the_account_that_first_signed_on_under_it() {
     let (_cluster, tokens) = &start().await;
     let sign_on = async |issuer: &str, sub: &str| {
         tokens
-            .begin_session(identity("ann@example.com", issuer, sub), Secret::generate(), 60)
+            .begin_session(identity("ann@example.com", issuer, sub), Secret::generate(), 60, None)
             .await
             .err()
             .map(|error| error.code)
@@ -278,7 +278,7 @@ async fn a_name_keeps_its_account_and_its_spelling_when_etcd_is_lost() {
     tokio::spawn(tokens.catalog.clone().keep_rebuilding());
     let sign_on = async |user: &str, sub: &str| {
         let session = async || {
-            tokens.begin_session(identity(user, "issuer", sub), Secret::generate(), 60).await
+            tokens.begin_session(identity(user, "issuer", sub), Secret::generate(), 60, None).await
         };
         patiently(session).await.map(|issued| issued.token.user)
     };
@@ -305,8 +305,9 @@ async fn no_name_is_given_away_while_only_a_backup_knows_its_account() {
     let (_cluster, tokens) = &start().await;
     let write = async |change| tokens.etcd.txn(Txn::new().and_then([change])).await.unwrap();
     let loss = || TxnOp::put(contrail_etcd::LOST_KEY, "", None);
-    let sign_on =
-        async || tokens.begin_session(identity("ann", "issuer", "1"), Secret::generate(), 60).await;
+    let sign_on = async || {
+        tokens.begin_session(identity("ann", "issuer", "1"), Secret::generate(), 60, None).await
+    };
     write(loss()).await;
     eventually(async || sign_on().await.unwrap_err().message.contains("cluster restore")).await;
     write(TxnOp::delete(contrail_etcd::LOST_KEY, None)).await;
@@ -345,7 +346,10 @@ async fn one_users_sign_ons_are_bounded_and_keep_no_other_user_out() {
     let (_cluster, tokens) = &start().await;
     let mut count = 0;
     let refusal = loop {
-        match tokens.begin_session(identity("ann", "issuer", "1"), Secret::generate(), 60).await {
+        match tokens
+            .begin_session(identity("ann", "issuer", "1"), Secret::generate(), 60, None)
+            .await
+        {
             Ok(_) => count += 1,
             Err(refusal) => break refusal,
         }
@@ -353,7 +357,10 @@ async fn one_users_sign_ons_are_bounded_and_keep_no_other_user_out() {
         assert!(count <= 2 * revocations::SIGN_ONS_PER_DAY_MAX, "there is no bound");
     };
     assert_eq!(refusal.code, ErrorCode::Forbidden);
-    tokens.begin_session(identity("bob", "issuer", "2"), Secret::generate(), 60).await.unwrap();
+    tokens
+        .begin_session(identity("bob", "issuer", "2"), Secret::generate(), 60, None)
+        .await
+        .unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
