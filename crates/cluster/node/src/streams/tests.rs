@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use contrail_catalog::{Catalog, Shelf};
 use contrail_engine::{Failure, StreamId, StreamView, Streams};
-use contrail_etcd::Etcd;
+use contrail_etcd::{Etcd, Lease};
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::InstructionCount;
 use contrail_peers::PeerId;
@@ -122,6 +122,24 @@ async fn of_two_followers_the_first_to_publish_keeps_the_stream_though_its_lease
         until_ok(async || bench.ledger.replace(STREAM, shared.revision, &new_record()).await);
     assert_eq!(late.await, None);
     bench.regain(&mut first).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_reading_leaves_the_hold_of_its_nodes_next() {
+    let bench = Bench::start().await;
+    let (ledger, node) = (&bench.ledger, PeerId::fresh("alpha"));
+    let hold = async |revision, life| {
+        let lease = Lease::hold(&ledger.etcd, life).await?;
+        ledger.set_reader(STREAM, node, &lease, revision).await.map(|()| lease)
+    };
+    let earlier = until_ok(async || hold(1, Lease::LIFE_MIN).await).await;
+    let _next = until_ok(async || hold(2, LIMIT).await).await;
+    drop(earlier);
+    let oldest_read = until_ok(async || match bench.snapshot(STREAM).await.oldest_read {
+        Some(1) => Err(()),
+        other => Ok(other),
+    });
+    assert_eq!(oldest_read.await, Some(2));
 }
 
 #[tokio::test(flavor = "multi_thread")]
