@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use contrail_query::sets::Block;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
@@ -19,6 +20,7 @@ use crate::Error;
 const ANSWERS: &str = "answers";
 const TRACE_BYTES_MAX: usize = 16 << 20;
 const TRACE_NAME: &str = "trace";
+const STEP_PREFIX: &str = "step-";
 const ATTEMPT_PREFIX: &str = "attempt";
 /// How often a part of a promised answer is offered to a full store.
 const FULL_STORE_PAUSE: Duration = Duration::from_secs(1);
@@ -146,6 +148,31 @@ impl PartStore {
         }
     }
 
+    /// Keeps the answer to one step of a flow for later attempts. `step` is a hash of what it has asked, so the write
+    /// needs no fence.
+    pub async fn write_step(&self, step: [u8; 32], blocks: &[Block]) -> Result<(), Error> {
+        let content = Vec::from_iter(blocks.iter().map(|block| &block.bytes()[..])).concat();
+        let checked = [blake3::keyed_hash(&step, &content).as_bytes(), &content[..]].concat();
+        self.put_plainly(&step_name(step), checked.into()).await
+    }
+
+    /// `None` if it is missing or damaged.
+    pub async fn read_step(&self, step: [u8; 32]) -> Result<Option<Vec<Block>>, Error> {
+        let check = move |stored: Bytes| {
+            let (hash, content) = stored.split_first_chunk::<32>()?;
+            (blake3::keyed_hash(&step, content) == *hash).then(|| stored.slice_ref(content))
+        };
+        match self.get_checked(&step_name(step), check).await {
+            Err(Error::Lost(_)) => Ok(None),
+            content => Ok(Some(Block::split_all(content?)?)),
+        }
+    }
+
+    pub async fn delete_steps(&self) -> Result<(), Error> {
+        self.delete_those(|name| name.filename().is_some_and(|it| it.starts_with(STEP_PREFIX)))
+            .await
+    }
+
     pub(crate) async fn put_plainly(&self, name: &str, bytes: PutPayload) -> Result<(), Error> {
         let outcome = self.store.put(&self.name(name), bytes).await;
         outcome.map(drop).map_err(|error| Error::Store(error.to_string()))
@@ -222,6 +249,10 @@ impl PartStore {
     fn name(&self, last: &str) -> Path {
         format!("{}/{last}", self.path).into()
     }
+}
+
+fn step_name(step: [u8; 32]) -> String {
+    format!("{STEP_PREFIX}{}", hex::encode(&step[..16]))
 }
 
 /// `None` if the object is no trace.

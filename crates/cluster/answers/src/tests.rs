@@ -306,3 +306,23 @@ async fn the_store_holds_a_beginning_at_most_twice_however_often_it_is_copied() 
         assert_eq!(names_in(&store).await.len(), copies * parts + 1, "in attempt {attempt}");
     }
 }
+
+#[tokio::test]
+async fn a_flows_step_is_read_back_only_whole_and_as_that_step() {
+    let store = Arc::new(InMemory::new());
+    let part_store = PartStore::new(store.clone(), "query");
+    let blocks = sets::from_text(canonical_text(&rows([3, 1])).as_bytes()).unwrap();
+    part_store.write_step([1; 32], &blocks).await.unwrap();
+    part_store.write_step([2; 32], &[]).await.unwrap();
+    let successor = part_store.for_attempt(2);
+    successor.delete_earlier_attempts().await.unwrap();
+    let read = async |step| successor.read_step([step; 32]).await.unwrap();
+    assert_eq!(read(1).await.unwrap()[0].bytes(), blocks[0].bytes());
+    assert!(read(2).await.unwrap().is_empty() && read(3).await.is_none());
+
+    let names: Vec<_> = store.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
+    store.copy(&names[1], &names[0]).await.unwrap();
+    assert!(read(1).await.is_none());
+    successor.delete_steps().await.unwrap();
+    assert!(read(2).await.is_none());
+}

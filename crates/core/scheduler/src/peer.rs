@@ -17,7 +17,10 @@ use crate::{
     context::{Context, Role},
     message::Body,
     planners::Planners,
-    tuning::{LOOKUP_POOL_DIVISOR, PLANNING_WORK_PER_STEP, ROUNDS_PER_STEP_MAX, UNREAD_TEXT_BYTES},
+    tuning::{
+        KEPT_ROWS_BYTES_MAX, LOOKUP_POOL_DIVISOR, PLANNING_WORK_PER_STEP, ROUNDS_PER_STEP_MAX,
+        UNREAD_TEXT_BYTES,
+    },
     worker::Worker,
 };
 
@@ -57,6 +60,8 @@ pub struct Limits {
     pub scratch_bytes: u64,
     /// A task whose client has yet to take more of its text than this is suspended.
     pub unread_text_bytes: u64,
+    /// Going forward, a bookmark has the rows before it only while they take no more than this.
+    pub kept_rows_bytes: u64,
     /// A planner begins on no further job in a step that has done this much [work](crate::Step::work).
     pub planning_work_per_step: u64,
 }
@@ -111,6 +116,7 @@ impl Limits {
             cache_bytes,
             scratch_bytes,
             unread_text_bytes,
+            kept_rows_bytes: KEPT_ROWS_BYTES_MAX,
             planning_work_per_step: PLANNING_WORK_PER_STEP,
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use contrail_query::Policy;
 use contrail_scheduler::{Choice, Limits, NodeId, QueryId};
 use contrail_simulation::{Cluster, Fault, Strategy, Subject, blocks_storm, run_seeds};
+use contrail_testkit::open_bug;
 use rand::seq::IndexedRandom;
 
 const STRATEGIES: [Strategy; 2] = [Strategy::Backward, Strategy::Forward];
@@ -13,11 +14,20 @@ const INTERVALS: u64 = 200;
 
 /// Eight nodes of four cores, and a query whose intervals each take `replay_seconds`, and then half a second of chain.
 fn start(seed: u64, strategy: Strategy, replay_seconds: u64) -> (Cluster, QueryId) {
+    start_on(Limits::new(4, 800, u64::MAX), seed, strategy, replay_seconds)
+}
+
+fn start_on(
+    limits: Limits,
+    seed: u64,
+    strategy: Strategy,
+    replay_seconds: u64,
+) -> (Cluster, QueryId) {
     let mut cluster = Cluster::new(seed);
     cluster.summary_bytes_per_query = 0;
     cluster.pace.replay = Duration::from_secs(replay_seconds * INTERVALS);
     (cluster.pace.step, cluster.pace.best_luck) = (Duration::from_millis(500), 1.0);
-    let nodes = cluster.start([Limits::new(4, 800, u64::MAX); 8]);
+    let nodes = cluster.start([limits; 8]);
     let draw = || Subject::with_checkpoints(&mut cluster.random, 4000, INTERVALS);
     let subject = std::iter::repeat_with(draw).find(|subject| subject.suits_blocks()).unwrap();
     let mut question = subject.whole_question(Policy::Data, strategy);
@@ -69,6 +79,15 @@ fn losing_a_node_every_half_minute_slows_a_pass_over_blocks_by_under_a_half() {
         assert_eq!(broken, [], "{name}");
         assert!(tally.count("fault: crash") >= 16, "{name}: {tally}");
     }
+}
+
+#[test]
+fn a_large_forward_answer_over_blocks_ends_though_it_keeps_losing_its_coordinator() {
+    let limits = Limits { kept_rows_bytes: 0, ..Limits::new(4, 800, u64::MAX) };
+    let coordinator = |cluster: &mut Cluster| cluster.coordinator_node(QueryId(0));
+    open_bug("K26", "it does not end", || {
+        wait_under_losses(start_on(limits, 1, Strategy::Forward, 2), coordinator);
+    });
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! It is saved, admitted and taken over as the query of its first step is. Its coordinator asks the
 //! [later steps](super::flow_steps) of the engine, and stores the whole [`Flow`](contrail_flows::Flow) as the answer. A
-//! successor begins again, with the summaries that the workers still hold. The recordings that may take
+//! successor begins again, but finds the [steps that were kept](super::kept_steps). The recordings that may take
 //! part were fixed at its submission, so every attempt finds the same.
 
 use std::sync::{Arc, Mutex};
@@ -22,6 +22,7 @@ use super::Queries;
 use super::attempt::Attempt;
 use super::failures::DEATHS_TO_QUARANTINE;
 use super::flow_steps::{FlowSteps, Step};
+use super::kept_steps::{KeptSteps, Take};
 use super::query_store::{Ownership, idempotency_key};
 use super::reads::Place;
 use super::record::{Question, Record, key_conflict, new_id};
@@ -55,6 +56,7 @@ struct ClusterSite {
     /// It was admitted with the query.
     first_step: Mutex<Option<Run>>,
     later_steps: FlowSteps,
+    kept_steps: Arc<KeptSteps>,
     memory: Permit,
     runtime: Handle,
     interest: Interest,
@@ -111,6 +113,8 @@ impl Queries {
     ) -> Result<AnswerSummary, Stop> {
         let question = record.job.question().expect("a link goes across nothing").clone();
         let (interest, _until_dropped) = Interest::new();
+        let kept_steps = Arc::new(KeptSteps::new(self.part_store(*id), record.attempts > 1));
+        tokio::spawn(delete_once_done(kept_steps.clone(), attempt.clone()));
         let site = ClusterSite {
             queries: self.clone(),
             attempt: attempt.clone(),
@@ -120,6 +124,7 @@ impl Queries {
             source: question.source(),
             first_step: Some(first_step).into(),
             later_steps: FlowSteps::new(record.user.clone(), self.overflowing_flows.clone()),
+            kept_steps,
             memory: self.parts.quotas.explanation_memory.empty_permit(&record.user),
             runtime: Handle::current(),
             interest,
@@ -141,6 +146,15 @@ impl Queries {
             writer.append(block).await?;
         }
         Ok(writer.close()?)
+    }
+}
+
+async fn delete_once_done(kept_steps: Arc<KeptSteps>, attempt: Arc<Attempt>) {
+    attempt.ended().await;
+    if attempt.is_done() {
+        // A slow store must not keep the answer in memory.
+        drop(attempt);
+        kept_steps.delete().await;
     }
 }
 
@@ -216,15 +230,18 @@ impl Site for ClusterSite {
         query: &Query,
         take: &mut dyn FnMut(&Block) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
-        self.block_on(async {
-            let admitted = self.first_step.lock().unwrap().take();
+        let admitted = self.first_step.lock().unwrap().take();
+        let compute = async |take: &mut Take<'_>| {
             // The flow may go through a longer length of the run than the one that was asked about.
             if let Some(run) = admitted.filter(|_| recording == self.record.recording()) {
                 return self.read_step(run, take).await;
             }
             let step = self.start_later_step(recording, query).await?;
             self.read_step(step.run, take).await
-        })
+        };
+        self.block_on(self.kept_steps.answer((recording, query), take, compute))?;
+        self.attempt.count_step();
+        Ok(())
     }
 
     fn may_have_expired_sources(&self, id: RecordingId, query: &Query) -> Result<bool, Stop> {

@@ -1,5 +1,6 @@
 //! One coordinator's attempt at a query or a link, as its readers see it.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(super) struct Attempt {
     /// Of its latest run. `None` until the engine has taken the query.
     monitor: Mutex<Option<Monitor>>,
     started_at: Instant,
+    /// Of a flow.
+    steps_done: AtomicU32,
     digest_wanted: Notify,
 }
 
@@ -70,7 +73,8 @@ impl Attempt {
     pub(super) fn of_link() -> Attempt {
         let phase = watch::Sender::new(Phase::Running);
         let (monitor, digest_wanted) = (Mutex::default(), Notify::new());
-        Attempt { answer: None, phase, monitor, started_at: Instant::now(), digest_wanted }
+        let (started_at, steps_done) = (Instant::now(), AtomicU32::new(0));
+        Attempt { answer: None, phase, monitor, started_at, steps_done, digest_wanted }
     }
 
     pub(super) fn attach(&self, monitor: Monitor) {
@@ -79,6 +83,14 @@ impl Attempt {
 
     pub(super) fn monitor(&self) -> Option<Monitor> {
         self.monitor.lock().unwrap().clone()
+    }
+
+    pub(super) fn count_step(&self) {
+        self.steps_done.fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn steps_done(&self) -> u32 {
+        self.steps_done.load(Relaxed)
     }
 
     /// An abandoned attempt stays so.

@@ -359,6 +359,7 @@ impl Coordinator {
                     return;
                 }
                 recent.push(&self.attempt.progress());
+                recent.note_steps(self.attempt.steps_done());
                 if recent.has_just_advanced() {
                     *self.worked.lock().unwrap() = self.attempt.age();
                 }

@@ -48,6 +48,9 @@ pub(super) struct FailureHistory {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Advance {
     answer_bytes: u64,
+    /// Of a flow, whose other counts are those of its latest step.
+    #[serde(default)]
+    steps: u32,
     epochs_crossed: u32,
     instructions: u64,
 }
@@ -131,6 +134,7 @@ impl Advance {
     fn is_well_past(self, mark: Advance) -> bool {
         let is_a_step = |now: u64, then: u64| now > then.saturating_add(then / STEP_DIVISOR);
         is_a_step(self.answer_bytes, mark.answer_bytes)
+            || is_a_step(self.steps.into(), mark.steps.into())
             || is_a_step(self.epochs_crossed.into(), mark.epochs_crossed.into())
             || is_a_step(self.instructions, mark.instructions)
     }
@@ -139,6 +143,7 @@ impl Advance {
     fn joined(self, other: Advance) -> Advance {
         Advance {
             answer_bytes: self.answer_bytes.max(other.answer_bytes),
+            steps: self.steps.max(other.steps),
             epochs_crossed: self.epochs_crossed.max(other.epochs_crossed),
             instructions: self.instructions.max(other.instructions),
         }
@@ -155,11 +160,16 @@ impl RecentAdvances {
         self.0[CHECKS_TO_SURVIVE] > self.0[CHECKS_TO_SURVIVE - 1]
     }
 
+    pub(super) fn note_steps(&mut self, steps: u32) {
+        self.0[CHECKS_TO_SURVIVE].steps = steps;
+    }
+
     pub(super) fn push(&mut self, progress: &Progress) {
         let crossed = [progress.forward_epochs, progress.backward_epochs];
         self.0.pop_front();
         self.0.push_back(Advance {
             answer_bytes: progress.answer_bytes.0,
+            steps: 0,
             epochs_crossed: crossed.into_iter().flatten().sum(),
             instructions: progress.instructions_done.0,
         });
@@ -172,6 +182,21 @@ mod tests {
 
     /// What an attempt writes from one check to the next.
     const PACE: u64 = 400;
+
+    #[test]
+    fn a_flow_is_forgiven_its_lost_coordinators_for_steps_that_none_had_done() {
+        let mut history = FailureHistory::default();
+        let forgiven = [3, 3, 4].map(|steps| {
+            history.pass_to(PeerId::fresh("node"));
+            let mut recent = RecentAdvances::new();
+            for _ in 0..=CHECKS_TO_SURVIVE {
+                recent.push(&Progress::default());
+                recent.note_steps(steps);
+            }
+            history.move_mark(&recent)
+        });
+        assert_eq!(forgiven, [true, false, true]);
+    }
 
     /// The deaths that each coordinator finds, when each writes the answer from its start and dies
     /// where `reached` says. The checks of each fall at other places.
@@ -217,7 +242,8 @@ mod tests {
 
     #[test]
     fn a_successor_that_replays_further_is_forgiven_though_it_has_crossed_fewer_epochs() {
-        let furthest = Advance { answer_bytes: 0, epochs_crossed: 40, instructions: 1000 };
+        let furthest =
+            Advance { answer_bytes: 0, steps: 0, epochs_crossed: 40, instructions: 1000 };
         let mut failures = FailureHistory { furthest, ..FailureHistory::default() };
         [1, 2].into_iter().for_each(|node| failures.pass_to(PeerId(node)));
         let further = Advance { epochs_crossed: 10, instructions: 2000, ..furthest };

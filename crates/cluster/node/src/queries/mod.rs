@@ -16,6 +16,7 @@ mod door;
 mod door_tests;
 mod failures;
 mod flow_steps;
+mod kept_steps;
 mod key_checks;
 #[cfg(test)]
 pub(crate) mod late_link_tests;

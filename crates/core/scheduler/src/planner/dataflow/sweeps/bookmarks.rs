@@ -12,7 +12,7 @@ use crate::{
     planner::{dataflow::Target, workers::Workers},
     stage::Direction,
     sweep::{Bookmark, Mark},
-    tuning::{BOOKMARK_BYTES_PER_TICK, BOOKMARK_HOLDERS, BOOKMARK_PERIOD, KEPT_ROWS_BYTES_MAX},
+    tuning::{BOOKMARK_BYTES_PER_TICK, BOOKMARK_HOLDERS, BOOKMARK_PERIOD},
 };
 
 impl Dataflow {
@@ -56,7 +56,7 @@ impl Dataflow {
         if sweeps.bookmarking.is_some() || context.now.since(sweeps.bookmarked_at) < period {
             return;
         }
-        let Some(work) = sweeps.next_bookmark() else { return };
+        let Some(work) = sweeps.next_bookmark(context.limits.kept_rows_bytes) else { return };
         let Some(worker) = self.choose_holder(workers, context) else { return };
         let target = Target::Sweeps(Role::Bookmark);
         let task = self.start(target, work, (worker, 0), None, workers, context);
@@ -111,7 +111,7 @@ impl Sweeps {
     }
 
     /// It covers the finished intervals whose rows the client has, as far as the next has taken their frontier.
-    fn next_bookmark(&self) -> Option<Work> {
+    fn next_bookmark(&self, kept_rows_bytes: u64) -> Option<Work> {
         let is_spent =
             |interval: &&Interval| interval.section.is_done && interval.section.parts.is_empty();
         let spent = self.intervals.iter().take_while(is_spent).count();
@@ -127,7 +127,7 @@ impl Sweeps {
         let mut findings = self.findings(count);
         let bytes = findings.iter().map(Blob::len).fold(0, u64::saturating_add);
         let has_findings = self.direction == Direction::Backward
-            || (bytes <= KEPT_ROWS_BYTES_MAX
+            || (bytes <= kept_rows_bytes
                 && self.base.as_ref().is_none_or(|base| base.mark.has_findings)
                 && covered.flat_map(|interval| interval.attempt.swept).all(|it| it.has_findings));
         findings.retain(|_| has_findings);
