@@ -1,6 +1,6 @@
-# AS1 to AS3. What the simulation's looser tests hid (open)
+# AS1 to AS3. What the simulation's looser tests hid
 
-**Found by** the reader of the changed tests, and shown by putting the old limits back. None has been attempted.
+**Found by** the reader of the changed tests, and shown by putting the old limits back. AS3 has since been [mended](as3-users-are-served-by-arrival.md), and AS2 [looked into](k38-overload-slows-long-reads.md).
 
 | bug | how it shows | cause | test, expected to fail |
 |---|---|---|---|

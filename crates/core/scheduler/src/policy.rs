@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use crate::tuning::SHARES_PER_CORE;
+
 // Order: the smallest job first.
 
 /// A job is a lookup for as long as it is expected to cost less CPU time than this.
@@ -34,6 +36,13 @@ pub(crate) const SHORT_TASKS_FIRST_EVERY: u64 = 16;
 /// A job is due a turn once it has lost memory to others in this many ticks.
 pub(crate) const PREEMPTIONS_PER_TURN: u32 = 3;
 
+/// What a task gets once it has outgrown `had_bytes`, on a worker that can give a task `all_bytes`. It tries the most
+/// that leaves room for another job's replay before it takes more, since quick queries must then wait for it.
+pub(crate) fn next_reservation(had_bytes: u64, wanted_bytes: u64, all_bytes: u64) -> u64 {
+    let harmless = all_bytes - all_bytes / SHARES_PER_CORE * (SHARES_PER_CORE - 1) / 2;
+    if had_bytes < harmless { wanted_bytes.min(harmless) } else { wanted_bytes }
+}
+
 // Admission: a short queue, in which refusals take places.
 
 /// How many jobs of one kind may wait for cores.
@@ -44,6 +53,10 @@ pub(crate) const SHORT_QUEUE_PLACES: usize = 2;
 /// may last, or beside more for less. One that came at the same moment counts twice.
 pub(crate) const CROWD: usize = 4;
 pub(crate) const REFUSALS_REMEMBERED: usize = 8;
+/// The cost of a read that waits for its graph is taken from about this many earlier ones.
+pub(crate) const READS_AVERAGED: u32 = 8;
+/// The reads that have waited for a graph together should end within this long, as a follower is no further behind.
+pub(crate) const BOOKED_READS_LAST: u64 = 80;
 /// A query is late once later jobs have taken over this part of its time.
 pub(crate) const LATE_FROM: f64 = 0.0625;
 /// While there are refusals, or a crowd waits, a trial ends after this much CPU time. Otherwise it may cost what a lookup does.

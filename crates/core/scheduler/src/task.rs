@@ -37,6 +37,8 @@ pub enum Work {
         span: Span,
         cuts: Vec<InstructionCount>,
         bytes_max: u64,
+        /// It seals once it has filled one part in this many of its memory.
+        memory_divisor: usize,
     },
     /// Makes one output for each epoch, or text. A serial stage starts from `carried`. A sharded stage puts all its outputs
     /// in one bundle. A backward visit may go on to find the sources of its first epochs. Writing a segment makes a note.

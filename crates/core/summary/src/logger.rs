@@ -33,6 +33,8 @@ pub struct Logger {
     start: InstructionCount,
     sealed_at: Option<InstructionCount>,
     budget_bytes: usize,
+    /// One event may take this much, though the epoch then ends.
+    event_budget_bytes: usize,
     inputs: Events,
     outputs: Events,
     observation: Observation,
@@ -155,6 +157,7 @@ impl Logger {
             start: InstructionCount(0),
             sealed_at: None,
             budget_bytes: 0,
+            event_budget_bytes: 0,
             inputs: Events::default(),
             outputs: Events::default(),
             observation: Observation::default(),
@@ -186,6 +189,11 @@ impl Logger {
         self.tracker.assume_clean_registers(clean_registers);
     }
 
+    /// Ends the epoch that has just begun as a budget of `bytes` would, but refuses no event for that.
+    pub fn end_epoch_at(&mut self, bytes: usize) {
+        self.budget_bytes = self.budget_bytes.min(bytes);
+    }
+
     /// Before an epoch's first instruction: no input has reached these words of a page of locations.
     /// The summary then leaves out what is made from clean words alone, such as counters and pointers.
     /// It is as exact as before, but no longer a function of its span alone.
@@ -209,7 +217,7 @@ impl Logger {
         };
         self.tracker.reset(machine, policy, generous_bytes);
         self.start = machine.cpu.instructions;
-        self.budget_bytes = budget_bytes;
+        (self.budget_bytes, self.event_budget_bytes) = (budget_bytes, budget_bytes);
         self.inputs = Events::starting_at(machine.cpu.next_input, machine.cpu.input_position);
         self.outputs = Events::starting_at(machine.cpu.next_output, machine.cpu.output_position);
         self.observation = Observation::new(observed, machine);
@@ -340,7 +348,9 @@ impl Logger {
     fn accepts(&mut self, what: Indivisible, bytes: u64) -> bool {
         let refusal = EventTooLarge { what, bytes };
         let fits = bytes <= ALWAYS_ALLOWED_EVENT.into()
-            || refusal.budget_needed().is_some_and(|needed| needed <= self.budget_bytes as u64);
+            || refusal
+                .budget_needed()
+                .is_some_and(|needed| needed <= self.event_budget_bytes as u64);
         if !fits {
             self.refused = Some(refusal);
         }

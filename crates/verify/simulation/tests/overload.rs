@@ -13,6 +13,8 @@ use rand::{Rng, seq::IndexedRandom};
 const PHASE: Duration = Duration::from_secs(20);
 const DEADLINE: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// About the longest that a healthy follower keeps a query waiting.
+const GRAPH_PERIOD: Duration = Duration::from_secs(8);
 const CLIENTS: usize = 12;
 /// The nodes' doors would refuse more.
 const BURST_MAX: usize = 192;
@@ -25,6 +27,8 @@ struct Site {
     cluster: Cluster,
     nodes: Vec<NodeId>,
     question: Question,
+    /// Set if the queries are about a live run's newest length, which its graph reaches only so often.
+    graph_period: Option<Duration>,
 }
 
 /// What one query costs.
@@ -55,13 +59,28 @@ impl Site {
             Cost::OnePart(usual) => (usual.mul_f64(0.8), usual.mul_f64(1.2)),
             Cost::ManyParts(longest) => (Duration::ZERO, longest),
         };
-        Site { cluster, nodes, question }
+        Site { cluster, nodes, question, graph_period: None }
     }
 
     fn ask(&mut self) -> QueryId {
         self.question.job.user = UserId(self.cluster.random.random_range(0..USERS));
         let node = *self.nodes.choose(&mut self.cluster.random).unwrap();
-        self.cluster.submit(node, &self.question)
+        match self.graph_period {
+            Some(_) => self.cluster.submit_ahead_of_graph(node, &self.question),
+            None => self.cluster.submit(node, &self.question),
+        }
+    }
+
+    fn run_to(&mut self, moment: Duration) {
+        let next_graph = |now: Duration, period| period * (now.div_duration_f64(period) as u32 + 1);
+        while let Some(period) = self.graph_period
+            && let next = next_graph(self.cluster.now(), period)
+            && next <= moment
+        {
+            self.cluster.run_for(next - self.cluster.now());
+            self.cluster.end_waits_for_graphs();
+        }
+        self.cluster.run_for(moment - self.cluster.now());
     }
 
     /// Answers in one phase, for clients that each ask again as soon as they can.
@@ -87,8 +106,11 @@ impl Site {
         moments.sort();
         let mut asked = Vec::new();
         for moment in moments {
-            self.cluster.run_for(moment - self.cluster.now());
+            self.run_to(moment);
             asked.push(self.ask());
+        }
+        if let Some(period) = self.graph_period {
+            self.run_to(self.cluster.now() + period);
         }
         self.cluster.await_endings(DEADLINE);
         let waits = Vec::from_iter(asked.iter().filter_map(|&query| self.cluster.wait(query)));
@@ -106,6 +128,10 @@ impl Outcomes {
 }
 
 fn assert_overload_is_refused(cost: Cost) {
+    assert_overload_is_refused_with(cost, None);
+}
+
+fn assert_overload_is_refused_with(cost: Cost, graph_period: Option<Duration>) {
     let [mut half, mut full, mut triple, mut burst] = [(); 4].map(|()| Outcomes::default());
     for seed in 0.. {
         if full.waits.len() >= QUERIES_MIN {
@@ -113,6 +139,7 @@ fn assert_overload_is_refused(cost: Cost) {
         }
         let mut site = Site::new(seed, cost);
         let load = site.full_load();
+        site.graph_period = graph_period;
         site.offer(load, PHASE, &mut full);
         site.offer(3 * load, PHASE, &mut triple);
         site.offer(load.min(BURST_MAX), Duration::ZERO, &mut burst);
@@ -174,4 +201,17 @@ fn overload_does_not_slow_wide_linked_queries_of_a_second() {
 fn overload_does_not_slow_wide_linked_queries_of_five_seconds() {
     let cost = Cost::ManyParts(Duration::from_secs(5));
     open_bug("O2", "became", || assert_overload_is_refused(cost));
+}
+
+#[test]
+fn wide_queries_that_wait_for_a_follower_are_refused_only_under_overload() {
+    assert_overload_is_refused_with(
+        Cost::ManyParts(Duration::from_millis(400)),
+        Some(GRAPH_PERIOD),
+    );
+}
+
+#[test]
+fn queries_of_one_part_that_wait_for_a_follower_are_refused_only_under_overload() {
+    assert_overload_is_refused_with(Cost::OnePart(Duration::from_millis(400)), Some(GRAPH_PERIOD));
 }

@@ -320,7 +320,7 @@ fn an_endless_task_that_needs_much_memory_does_not_keep_its_core_from_narrow_que
 /// Each takes up to 3 s alone, and two are asked at a time.
 #[test]
 fn no_narrow_query_waits_for_a_task_that_needs_much_memory() {
-    let [beside_small, beside_large] = [0, 50].map(|percent| {
+    let [beside_small, beside_large, beside_largest] = [0, 50, 100].map(|percent| {
         let (mut cluster, endless, mut others) = beside_a_long_task(0, u32::MAX, percent);
         cluster.tally = Tally::default();
         keep_asking(&mut cluster, &mut others, DEADLINE, |_| false);
@@ -328,8 +328,9 @@ fn no_narrow_query_waits_for_a_task_that_needs_much_memory() {
         cluster.finish(DEADLINE).longest("from submission to the answer").unwrap()
     });
     assert!(beside_small <= seconds(10), "one took {beside_small:?}");
+    assert!(beside_large <= seconds(10), "one took {beside_large:?}");
     open_bug("Q350", "one took", || {
-        assert!(beside_large <= seconds(10), "one took {beside_large:?}")
+        assert!(beside_largest <= seconds(10), "one took {beside_largest:?}")
     });
 }
 
@@ -508,6 +509,22 @@ fn later_narrow_queries_slow_an_accepted_query_at_most_two_and_a_half_times() {
 #[test]
 fn later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth() {
     let [alone, beside] = [0, 4].map(|clients| replay_beside(clients, seconds(60), 1).1);
+    assert!(beside <= alone.mul_f64(1.2), "{alone:?} became {beside:?}");
+}
+
+#[test]
+fn a_flood_of_narrow_queries_slows_an_accepted_query_by_a_fifth_on_no_seed() {
+    check(8, |seed| {
+        let [alone, beside] = [0, 8].map(|clients| replay_beside(clients, seconds(60), seed).1);
+        assert!(beside <= alone.mul_f64(1.2), "{alone:?} became {beside:?}");
+        Tally::default()
+    });
+}
+
+/// Two clients keep every core busy, but are too few to be refused.
+#[test]
+fn narrow_queries_that_fill_the_cores_and_no_queue_slow_an_accepted_query_by_at_most_a_fifth() {
+    let [alone, beside] = [0, 2].map(|clients| replay_beside(clients, seconds(60), 1).1);
     open_bug("O3", "became", || {
         assert!(beside <= alone.mul_f64(1.2), "{alone:?} became {beside:?}");
     });
@@ -960,5 +977,5 @@ fn a_users_wait_does_not_grow_with_anothers_queries_of_the_same_size() {
         cluster.wait(own).unwrap()
     };
     let [one, two] = [1, 2].map(wait_behind);
-    open_bug("AS3", "became", || assert!(two <= one.mul_f64(1.2), "{one:?} became {two:?}"));
+    assert!(two <= one.mul_f64(1.2), "{one:?} became {two:?}");
 }

@@ -159,17 +159,17 @@ fn the_oracle_gives_up_before_it_passes_its_memory() {
 /// Each byte has a set of its own, so these take over a gigabyte in one sweep.
 #[test]
 fn passes_over_huge_events_give_up_before_they_pass_the_memory() {
-    let folder = echoed(4, 4 << 20);
+    let (folder, larger) = (echoed(4, 4 << 20), echoed(4, 6 << 20));
     for query in ["{}", r#"{"sinks": [{"events": [1, 3]}]}"#] {
-        folder.write("q.json", query);
-        for limit in [300, 400] {
+        for (folder, limit) in [(&folder, 300), (&larger, 400)] {
+            folder.write("q.json", query);
             let script = weighed(&format!("query rec --spec q.json --jobs 1 --memory {limit}MiB"));
             let peak_mebibytes: u64 =
                 folder.fails(&script, 1, &["budget", "--memory"]).parse().unwrap();
             assert!(peak_mebibytes <= limit, "{query}: {peak_mebibytes} MiB of {limit}");
         }
         // These may be enough.
-        for limit in [500, 600] {
+        for limit in [400, 500, 600] {
             let script = weighed(&format!("query rec --spec q.json --jobs 1 --memory {limit}MiB"));
             let Output { status, stdout, stderr } = folder.run(&script);
             let message = String::from_utf8_lossy(&stderr);
@@ -178,6 +178,19 @@ fn passes_over_huge_events_give_up_before_they_pass_the_memory() {
             assert!(peak_mebibytes <= limit, "{query}: {peak_mebibytes} MiB of {limit}");
         }
     }
+}
+
+/// With more memory, one epoch takes in more of the events than a pass can then hold.
+#[test]
+fn more_memory_turns_no_answer_into_a_refusal() {
+    let folder = echoed(4, 4 << 20);
+    folder.write("q.json", "{}");
+    let [less, more] = [500, 1000].map(|limit| {
+        let query = format!("contrail query rec --spec q.json --jobs 1 --memory {limit}MiB");
+        folder.ok(&format!("{query} > rows && wc -l < rows && cksum < rows && rm rows"))
+    });
+    assert!(less.starts_with(&format!("{}\n", 16 << 20)), "{less}");
+    assert_eq!(less, more);
 }
 
 #[test]

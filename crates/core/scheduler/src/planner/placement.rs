@@ -373,7 +373,8 @@ impl Planner {
         cuts.sort();
         cuts.dedup();
         let Layout { recording, guest_bytes, .. } = self.jobs[&want.job].job.layout;
-        let work = Work::Replay { recording, span, cuts, bytes_max: bytes.max(share) };
+        let (bytes_max, memory_divisor) = (bytes.max(share), self.memory_divisor(span));
+        let work = Work::Replay { recording, span, cuts, bytes_max, memory_divisor };
         // With less for its graph than the guest's own size, a replay would seal too often.
         let usual = guest_bytes.saturating_mul(2).saturating_add(RESERVATION_MIN);
         let memory_bytes_min = usual.max(self.replay_appetite.bytes_min);

@@ -298,6 +298,8 @@ impl Planner {
                 self.tiling.tiles().any(|tile| tile.summary() == Some(file))
                     || job.dataflow.files().any(|other| other == file)
             };
+            let outgrown =
+                job.dataflow.divisible_span(id).filter(|_| outcome == Err(TaskError::OutOfMemory));
             let verdict = match &outcome {
                 // The planner itself has given the file up while the task waited, so no disk is to blame.
                 Err(TaskError::Missing(file)) if !is_kept(*file) => {
@@ -313,6 +315,7 @@ impl Planner {
             };
             match (verdict, &outcome) {
                 (Ok(()), _) => {}
+                (Err(_), _) if outgrown.is_some_and(|span| self.divide_work(job_id, span)) => {}
                 (Err(failure), Ok(())) => self.fail_job(job_id, failure),
                 (Err(failure), Err(error)) => self.fail_or_hold_job(job_id, failure, error),
             }

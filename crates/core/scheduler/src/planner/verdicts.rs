@@ -8,6 +8,7 @@ use std::{
 use super::workers::{View, Workers};
 use crate::{
     Failure, NodeId,
+    policy::next_reservation,
     tuning::{ATTEMPTS_MAX, RESERVATION_GROWTH, TURNS_MAX},
 };
 
@@ -42,7 +43,9 @@ impl Appetite {
     /// A task that grew to the worker's limit proves nothing: it planned for less, and its executor may have
     /// held what earlier tasks left. One that asks for all has a fresh executor.
     pub(super) fn learn(&mut self, memory: Memory, workers: &Workers) -> bool {
-        self.bytes_min = self.bytes_min.max(memory.had_bytes.saturating_mul(RESERVATION_GROWTH));
+        let wanted = memory.had_bytes.saturating_mul(RESERVATION_GROWTH);
+        self.bytes_min =
+            self.bytes_min.max(next_reservation(memory.had_bytes, wanted, memory.worker_bytes));
         if memory.asked_bytes < memory.worker_bytes {
             return false;
         }

@@ -4,8 +4,9 @@
 //! would stay full, and make every job wait. So recent refusals take places in it too. Each job that ends cancels one
 //! refusal, and so the queue shrinks once more jobs are refused than end.
 //!
-//! Nothing is predicted from earlier queries. A job that needs no replay and finds no place is refused only after a
-//! trial has shown that it is not cheap.
+//! A job that needs no replay and finds no place is refused only after a trial has shown that it is not cheap.
+//! One that waits for its graph can have no trial. It is *booked* for as long as recent reads took, and then gives its
+//! place up, so such jobs are admitted at the rate at which the cores can read.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,11 +15,11 @@ use std::{
 
 use super::{OrderedJob, Worker};
 use crate::{
-    Class, Job, JobId, Method, TaskId, UserId,
+    Class, Job, JobId, Method, QueryId, TICK, TaskId, UserId,
     context::Context,
     policy::{
-        ASKS_AGAIN_WITHIN, CROWD, LOOKUP_COST_MAX, QUEUE_PLACES, REFUSALS_REMEMBERED,
-        SHORT_QUEUE_PLACES, SHORT_TRIAL_COST, TRIAL_LASTS_MAX,
+        ASKS_AGAIN_WITHIN, BOOKED_READS_LAST, CROWD, LOOKUP_COST_MAX, QUEUE_PLACES, READS_AVERAGED,
+        REFUSALS_REMEMBERED, SHORT_QUEUE_PLACES, SHORT_TRIAL_COST, TRIAL_LASTS_MAX,
     },
     tuning::{JOINERS_PER_PLACE, WIDE_PASSES_AT_ONCE},
     units::Tick,
@@ -53,6 +54,10 @@ pub(super) struct Queue {
     pending: usize,
     /// Those who have just asked, or had a job.
     users: BTreeMap<UserId, User>,
+    /// What its reads have lately cost.
+    usual_cost: Option<Duration>,
+    /// For each accepted query that has waited for its graph, the tick at which its read would have ended.
+    booked_until: BTreeMap<QueryId, f64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,11 +76,37 @@ impl Worker {
             queue.users.entry(job.job.user).and_modify(|user| user.seen_at = now);
             busy.extend((job.vote == Vote::Admitted && job.is_costly()).then_some(job.queue));
         }
+        let queries = BTreeSet::from_iter(self.jobs().map(|(id, _)| id.query));
         for (id, queue) in &mut self.admission_queues {
+            queue.booked_until.retain(|query, _| queries.contains(query));
             queue.users.retain(|_, user| now.since(user.seen_at) <= ASKS_AGAIN_WITHIN);
             queue.refused_at.take_if(|at| now.since(*at) > TRIAL_LASTS_MAX);
             if queue.refused_at.is_none() && !busy.contains(id) {
                 queue.refusals.clear();
+            }
+        }
+        self.put_first_queries_first();
+    }
+
+    /// Within a level, a user's first cold query goes before the further ones of other users, by trading tickets.
+    fn put_first_queries_first(&mut self) {
+        let jobs = self.sessions.values_mut().flat_map(|session| session.jobs.values_mut());
+        let mut jobs = Vec::from_iter(jobs.filter(|job| {
+            job.vote == Vote::Admitted && job.standing.is_cold && job.shared_run().is_some()
+        }));
+        let kind = |job: &OrderedJob| (job.queue, job.standing.level);
+        jobs.sort_by_key(|job| (kind(job), job.arrival));
+        for alike in jobs.chunk_by_mut(|one, next| kind(one) == kind(next)) {
+            let (mut users, mut runs) = (BTreeSet::new(), BTreeSet::new());
+            let mut further = Vec::<&mut OrderedJob>::new();
+            for job in alike.iter_mut().filter(|job| runs.insert(job.shared_run())) {
+                if !users.insert(job.job.user) {
+                    further.push(job);
+                    continue;
+                }
+                for passed in further.iter_mut().rev() {
+                    std::mem::swap(&mut passed.arrival.0, &mut job.arrival.0);
+                }
             }
         }
     }
@@ -89,8 +120,17 @@ impl Worker {
     }
 
     pub(super) fn note_end(&mut self, ended: &OrderedJob, context: &Context) {
-        if ended.vote == Vote::Admitted && ended.is_costly() && !ended.is_standby(context) {
-            self.admission_queues.entry(ended.queue).or_default().refusals.pop_front();
+        if ended.vote != Vote::Admitted || ended.is_standby(context) {
+            return;
+        }
+        let (queue, cost) =
+            (self.admission_queues.entry(ended.queue).or_default(), ended.standing.cpu);
+        if ended.is_costly() {
+            queue.refusals.pop_front();
+        }
+        if matches!(ended.job.method, Method::Read { .. }) {
+            let usual = queue.usual_cost.unwrap_or(cost);
+            queue.usual_cost = Some(usual - usual / READS_AVERAGED + cost / READS_AVERAGED);
         }
     }
 
@@ -118,6 +158,7 @@ impl Worker {
         pending.sort();
         let mut pending = pending.into_iter();
         loop {
+            self.book_awaited_reads(context);
             let accepted = Vec::from_iter(self.jobs().filter(|(_, job)| job.is_accepted()));
             let decided = pending.find_map(|((_, id), session)| {
                 let vote = self.vote_on(id, &self.sessions[&session].jobs[&id], &accepted, context);
@@ -128,6 +169,29 @@ impl Worker {
             let job = session.jobs.get_mut(&id).expect("it is listed");
             (job.vote, session.must_report) = (vote, true);
             self.admission_queues.entry(job.queue).or_default().note_vote(job, context.now);
+        }
+    }
+
+    fn book_awaited_reads(&mut self, context: &Context) {
+        for (&id, job) in self.sessions.values().flat_map(|session| &session.jobs) {
+            let Method::AwaitGraph { parts } = job.job.method else { continue };
+            let queue = self.admission_queues.entry(job.queue).or_default();
+            if job.is_accepted()
+                && !job.is_standby(context)
+                && !queue.booked_until.contains_key(&id.query)
+            {
+                let ticks = |cost: Duration| cost.div_duration_f64(TICK);
+                let usual = queue.usual_cost.map(|cost| ticks(cost) / parts.max(1) as f64);
+                let width = match job.job.is_one_task() {
+                    true => 1.0 / f64::from(context.limits.cores),
+                    false => job.standing.width.into(),
+                };
+                let from =
+                    queue.booked_until.values().copied().fold(context.now.0 as f64, f64::max);
+                queue
+                    .booked_until
+                    .insert(id.query, from + width * usual.unwrap_or(ticks(LOOKUP_COST_MAX)));
+            }
         }
     }
 
@@ -150,7 +214,9 @@ impl Worker {
         let is_rival =
             |(other, job): &(&JobId, &OrderedJob)| **other != id && job.queue == new.queue;
         let ahead =
-            accepted.iter().copied().filter(is_rival).filter(|(_, job)| job.is_ahead_of(new));
+            accepted.iter().copied().filter(is_rival).filter(|(_, job)| {
+                job.is_ahead_of(new) && queue.competes_with(job, new, context.now)
+            });
         let ahead = BTreeMap::from_iter(ahead.map(|(_, job)| (job.arrival, job)));
         let is_joiner = ahead.values().any(|job| job.shares_place_with(new));
         let place = place_behind(ahead.into_values(), is_joiner, context);
@@ -163,10 +229,14 @@ impl Worker {
         };
         let (refusals, age) = (queue.refusals_before(user), context.now.since(new.came_at));
         let is_read = matches!(new.queue, QueueId::GraphReads(_));
-        let delays_another = !is_joiner && self.would_overtake_late_query(new);
+        let delays_another = !is_joiner && self.would_overtake_late_query(new, accepted);
         let is_burst = !is_read && !is_joiner && rivals(&|_| true) >= SHORT_QUEUE_PLACES;
         let is_short = delays_another || is_burst;
-        let places = if is_short { SHORT_QUEUE_PLACES } else { queue.places_for(user) };
+        let places = match (delays_another, is_burst) {
+            (true, true) => queue.places_for(user, SHORT_QUEUE_PLACES),
+            (false, false) => queue.places_for(user, QUEUE_PLACES),
+            _ => SHORT_QUEUE_PLACES,
+        };
         let fits = place + refusals <= places;
         // A job that wants every core may be the next, or all cores would fall idle between two jobs. But
         // reads overlap anyway as their parts run out.
@@ -204,11 +274,26 @@ impl Worker {
         new.standing.may_be_tried(&new.job) && new.standing.cpu < cost_max
     }
 
-    fn would_overtake_late_query(&self, new: &OrderedJob) -> bool {
-        self.jobs().any(|(&id, OrderedJob { standing, .. })| {
+    /// The replays of the new job, and of the accepted overtakers, count before they have run, or several would be in before any delay shows.
+    fn would_overtake_late_query(
+        &self,
+        new: &OrderedJob,
+        accepted: &[(&JobId, &OrderedJob)],
+    ) -> bool {
+        self.jobs().any(|(&id, OrderedJob { standing, arrival, .. })| {
+            let coming = || {
+                let later =
+                    accepted.iter().map(|&(_, job)| job).filter(|job| job.arrival > *arrival);
+                let overtakers = later
+                    .chain([new])
+                    .filter(|job| job.standing.is_cold && job.standing.level < standing.level);
+                let replays =
+                    BTreeMap::from_iter(overtakers.map(|job| (job.job.series, job.standing.size)));
+                replays.into_values().fold(Duration::ZERO, Duration::saturating_add)
+            };
             standing.has_large_share
                 && standing.level > new.standing.level
-                && self.shares.is_late(id, standing.size)
+                && self.shares.is_late(id, standing.size, coming())
         })
     }
 }
@@ -279,9 +364,21 @@ impl QueueId {
 }
 
 impl Queue {
+    /// Booked queries have had their places, and stand in nobody's way when their graph comes. A new one wants the
+    /// cores only later. So either kind competes with a read only once that has lasted long.
+    fn competes_with(&self, accepted: &OrderedJob, new: &OrderedJob, now: Tick) -> bool {
+        let booked_until = self.booked_until.get(&accepted.arrival.1.query);
+        if accepted.job.awaits_graph() {
+            let is_booked = booked_until.is_some_and(|&until| until > now.after(1).0 as f64);
+            return new.job.awaits_graph() && is_booked;
+        }
+        (booked_until.is_none() && !new.job.awaits_graph())
+            || now.since(accepted.came_at) > BOOKED_READS_LAST
+    }
+
     /// The last place is for users who do not keep asking.
-    fn places_for(&self, user: UserId) -> usize {
-        QUEUE_PLACES - usize::from(self.keeps_asking(user))
+    fn places_for(&self, user: UserId, places: usize) -> usize {
+        places - usize::from(self.keeps_asking(user))
     }
 
     fn refusals_before(&self, user: UserId) -> usize {

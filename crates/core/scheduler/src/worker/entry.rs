@@ -135,12 +135,13 @@ impl Entry {
 
     /// Makes a task that was preempted ready to start again. A replay keeps what it has sealed.
     pub(super) fn restart(&mut self) {
-        if let (Some(meter), &Work::Replay { recording, ref cuts, bytes_max, .. }) =
+        if let (Some(meter), &Work::Replay { recording, ref cuts, bytes_max, memory_divisor, .. }) =
             (&self.replay, &self.task.work)
         {
             let end = meter.report.position.end;
             let span = Span { start: meter.report.unsealed_from, end };
-            let work = Work::Replay { recording, span, cuts: cuts.clone(), bytes_max };
+            let work =
+                Work::Replay { recording, span, cuts: cuts.clone(), bytes_max, memory_divisor };
             self.task = Arc::new(Task { work, ..*self.task });
             self.replay = Some(ReplayMeter::new(span));
             if span.is_empty() {

@@ -6,6 +6,7 @@ use super::entry::Entry;
 use crate::{
     Class, Effect, ExecutorId, Limits, Task, TaskId, Work,
     context::Context,
+    policy::next_reservation,
     tuning::{
         IDLE_EXECUTOR_LASTS, LOOKUPS_PER_CORE, RESERVATION_MIN, RESERVATION_STEP_DIVISOR,
         SCOUT_BYTES, SHARES_PER_CORE,
@@ -75,7 +76,8 @@ impl Pool {
     /// What a task is given once it has filled `bytes`. `None` if that was the most.
     pub(super) fn size_after(&self, bytes: u64) -> Option<u64> {
         let step = (bytes / RESERVATION_STEP_DIVISOR).max(RESERVATION_MIN);
-        (bytes < self.task_bytes_max()).then(|| (bytes + step).min(self.task_bytes_max()))
+        let all = self.task_bytes_max();
+        (bytes < all).then(|| next_reservation(bytes, bytes + step, all).min(all))
     }
 
     /// Whether `bytes` more fit, once the tasks that are `leaving` have gone.

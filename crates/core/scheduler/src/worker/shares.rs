@@ -90,11 +90,12 @@ impl Shares {
         self.turn.is_some() || self.accounts.values().any(|account| account.was_preempted)
     }
 
-    /// Whether later jobs have delayed the job by more than they should. It lends a second in advance, or a quarter
+    /// Whether later jobs have delayed the job by more than they should, with the delay that is `coming`. It lends a second in advance, or a quarter
     /// of all that it may lend if that is more, so an endless job is never late.
-    pub(super) fn is_late(&self, job: JobId, size: Duration) -> bool {
+    pub(super) fn is_late(&self, job: JobId, size: Duration, coming: Duration) -> bool {
         let advance = size.mul_f64(LATE_FROM / 4.0).max(LOOKUP_COST_MAX).div_duration_f64(TICK);
-        self.accounts.get(&job).is_some_and(|account| account.delay > advance)
+        let delay = self.accounts.get(&job).map_or(0.0, |account| account.delay);
+        delay + coming.div_duration_f64(TICK) > advance
     }
 
     pub(super) fn has_lost_work(&self, job: JobId, now: Tick) -> bool {

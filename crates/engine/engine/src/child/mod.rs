@@ -44,9 +44,12 @@ pub fn serve_with(channel: Channel, inspectors: &[Inspector]) {
         if scouter.take_if(|_| !matches!(order.task.work, Work::Scouting { .. })).is_some() {
             release_memory();
         }
-        let outcome = if let Work::Replay { recording, span, cuts, bytes_max } = &order.task.work {
-            Replayer::reuse(&mut replayer, &front, &order, *recording)
-                .and_then(|replayer| replayer.replay(&host, &order, *span, cuts, *bytes_max))
+        let outcome = if let Work::Replay { recording, span, cuts, bytes_max, memory_divisor } =
+            &order.task.work
+        {
+            Replayer::reuse(&mut replayer, &front, &order, *recording).and_then(|replayer| {
+                replayer.replay(&host, &order, *span, cuts, *bytes_max, *memory_divisor)
+            })
         } else if let Work::Sweep { span, .. } = order.task.work {
             Replayer::reuse(&mut replayer, &front, &order, order.job.layout.recording)
                 .and_then(|replayer| replayer.sweep(&host, &order, span))

@@ -47,6 +47,8 @@ const OVERHEAD_BYTES: u64 = 8 << 20;
 /// The logger's estimate of its memory can be this far off.
 const GRAPH_BUDGET_PERCENT: u64 = 80;
 const GRAPH_BYTES_MIN: u64 = 2 << 20;
+/// With less, a replay would leave very many summaries.
+const DIVIDED_GRAPH_BYTES_MIN: usize = 16 << 20;
 const REPORT_INTERVAL: Duration = Duration::from_millis(25);
 
 impl Replayer {
@@ -78,6 +80,7 @@ impl Replayer {
         span: Span,
         cuts: &[InstructionCount],
         bytes_max: u64,
+        memory_divisor: usize,
     ) -> Result<(), TaskError> {
         // Past the end the guest would stand still, and so would the loops below.
         assert!(span.end <= self.recording.facts().instructions, "{span} is not in the recording");
@@ -99,6 +102,11 @@ impl Replayer {
                 break;
             }
             self.logger.begin(replay.machine(), query.policy, observed, graph_bytes);
+            if *observed == Observed::Outputs {
+                self.logger.end_epoch_at(
+                    (graph_bytes / memory_divisor.max(1)).max(DIVIDED_GRAPH_BYTES_MIN),
+                );
+            }
             let mut at = start;
             while at < stop {
                 replay.run(stop, &mut native.logging(&mut self.logger)).map_err(failure)?;

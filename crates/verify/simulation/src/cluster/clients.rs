@@ -44,6 +44,7 @@ struct Reader {
     node: NodeId,
     bytes_read: usize,
     reads_graph: bool,
+    awaits_graph: bool,
     /// Like the engine, it then does not look again until it is woken.
     is_waiting: bool,
 }
@@ -53,6 +54,37 @@ const EXCUSES: u64 = 3;
 
 impl Cluster {
     pub fn submit(&mut self, node: NodeId, question: &Question) -> QueryId {
+        let query = self.add_client(question);
+        self.coordinate(node, query, Admission::Ask);
+        query
+    }
+
+    /// Like a query that is ahead of its run's follower, it only holds a place until [`Cluster::end_waits_for_graphs`].
+    pub fn submit_ahead_of_graph(&mut self, node: NodeId, question: &Question) -> QueryId {
+        let (query, mut job) =
+            (self.add_client(question), self.linked_job(question).expect("it is linked"));
+        let Method::Read { parts, .. } = &job.method else { unreachable!("it reads the graph") };
+        let cores = self.nodes.values().map(|node| node.limits.cores as usize).sum();
+        job.method = Method::AwaitGraph { parts: parts.len().min(cores) };
+        self.introduce(node, question);
+        self.client(query).job = Some(self.start_reader(node, query, job, Admission::Ask, 0));
+        query
+    }
+
+    pub fn end_waits_for_graphs(&mut self) {
+        for query in (0..self.clients.len() as u128).map(QueryId) {
+            let Some((node, job)) = self.coordinator(query) else { continue };
+            let client = self.client(query);
+            let admission =
+                if client.is_acknowledged { Admission::Granted } else { Admission::Ask };
+            if client.readers[&job].awaits_graph {
+                self.release(node, job);
+                self.coordinate(node, query, admission);
+            }
+        }
+    }
+
+    fn add_client(&mut self, question: &Question) -> QueryId {
         let mut question = question.clone();
         question.job.summary_bytes_max = self.summary_bytes_per_query;
         let query = QueryId(self.clients.len() as u128);
@@ -68,7 +100,6 @@ impl Cluster {
             wait: None,
             last_progress: Progress::default(),
         });
-        self.coordinate(node, query, Admission::Ask);
         query
     }
 
@@ -275,6 +306,7 @@ impl Cluster {
         bytes_read: usize,
     ) -> JobId {
         let reads_graph = matches!(job.method, Method::Read { .. });
+        let awaits_graph = matches!(job.method, Method::AwaitGraph { .. });
         self.tally.add("queries that read a graph", usize::from(reads_graph));
         if job.is_wide_read() {
             self.canvass_for_wide_reads(node);
@@ -286,7 +318,7 @@ impl Cluster {
         let id = peer.submit(query, Arc::new(job), admission, bytes_read as u64 * TEXT_STRETCH);
         self.client(query)
             .readers
-            .insert(id, Reader { node, bytes_read, reads_graph, is_waiting: true });
+            .insert(id, Reader { node, bytes_read, reads_graph, awaits_graph, is_waiting: true });
         self.wake(node, id);
         self.with_peer(node, |_| ());
         id

@@ -6,6 +6,7 @@
 //! is no separate code for recovery.
 
 mod delivery;
+mod dividing;
 mod finishing;
 mod outcomes;
 mod planning;
@@ -43,6 +44,10 @@ pub(super) struct Dataflow {
     /// In the order of the run, with no gaps. Their boundaries are the cuts that every later
     /// replay must keep.
     cells: Vec<Cell>,
+    /// The epochs over which a pass did not fit, each with how often that has happened there.
+    divided: Vec<(Span, usize)>,
+    /// Some task has fitted no worker's memory.
+    takes_epochs_singly: bool,
     /// For each serial stage, what it handed on at some of those cuts.
     carried: Vec<BTreeMap<InstructionCount, Blob>>,
     /// For each sharded stage, its batches so far, in the order of its scans and with no gaps.
@@ -163,6 +168,8 @@ impl Dataflow {
             stages,
             span,
             cells: Vec::from_iter(whole),
+            divided: Vec::new(),
+            takes_epochs_singly: false,
             carried: vec![BTreeMap::new(); stages.len()],
             batches: stages.iter().map(|_| Vec::new()).collect(),
             finals: vec![Slot::default(); finals],

@@ -318,7 +318,8 @@ impl Dataflow {
             self.is_ready(index, stage, needs)
                 && self.home(index, stage).is_none_or(|home| home == worker)
         });
-        [direction.index(step, count)].into_iter().chain(later).take(EPOCHS_PER_TASK_MAX)
+        let epochs_max = if self.takes_epochs_singly { 1 } else { EPOCHS_PER_TASK_MAX };
+        [direction.index(step, count)].into_iter().chain(later).take(epochs_max)
     }
 
     fn start_finals(
