@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use contrail_api::{
-    KnownSpan, Lifetime, Newcomer, RecordingFilter, RecordingList, RecordingName,
-    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, fits_pattern,
+    KnownSpan, Lifetime, Newcomer, Present, RecordingFilter, RecordingList, RecordingName,
+    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, SavedRecording, fits_pattern, unix_nanoseconds,
 };
-use contrail_client::{Client, Method};
+use contrail_client::{Client, Method, Node};
 use contrail_query::Range;
 use contrail_recording::{Error, Recording};
+use futures::{StreamExt, stream};
+use jiff::fmt::rfc2822;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -19,6 +21,8 @@ use crate::{
     recording_folder::{self, has_save, with_later_parts},
     values,
 };
+
+const REQUESTS_AT_ONCE: usize = 8;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Labels {
@@ -80,29 +84,57 @@ impl Run {
     }
 }
 
-/// Each at its newest length, the earliest first. It waits for the runs that are about to save `needed`.
+/// Each at its newest length, the earliest first. Also gives the present time, and waits for the runs
+/// that are about to save that.
 pub(crate) async fn on_cluster(
     client: &Client,
     filter: &RecordingFilter,
-    needed: u64,
-) -> anyhow::Result<Vec<Run>> {
-    let deadline = Instant::now() + SAVES_WAIT_MAX;
+) -> anyhow::Result<(Vec<Run>, u64)> {
+    let (deadline, mut present) = (Instant::now() + SAVES_WAIT_MAX, None);
     loop {
-        let RecordingList { recordings, newcomers } =
-            client.json(|node| node.request(Method::GET, "/v1/recordings")).await?;
+        let (RecordingList { recordings, newcomers }, now) = dated_list(client).await?;
         filter.check_unit(&recordings).map_err(bad_input)?;
         let saved =
             filter.runs_among(recordings).into_iter().map(|(it, span)| ((&it).into(), span));
         let newcomers = newcomers.iter().filter(|it| filter.fits_newcomer(it));
         let newcomers = newcomers.map(|it| (it.into(), KnownSpan::of_newcomer(it.times())));
         let runs = Vec::from_iter(saved.chain(newcomers));
-        if Instant::now() >= deadline || !runs.iter().any(|(_, span)| span.is_about_to_save(needed))
-        {
+        let spans = Vec::from_iter(runs.iter().map(|&(_, span)| span));
+        let present = present.get_or_insert_with(|| Present::new(now, &spans));
+        if Instant::now() >= deadline || !present.must_wait_for(&spans, filter.times().last) {
+            keep_lengths(client, runs.iter().map(|(name, _)| name)).await;
             let run = |(name, span)| Run::OnCluster(client.clone(), name, span);
-            return Ok(runs.into_iter().map(run).collect());
+            return Ok((runs.into_iter().map(run).collect(), present.time_for(&spans)));
         }
         sleep(SAVES_POLL_PERIOD).await;
     }
+}
+
+/// With the time of the request. Where this machine's clock differs from the node's, the node's counts.
+async fn dated_list(client: &Client) -> anyhow::Result<(RecordingList, u64)> {
+    let (own_time, sent) = (unix_nanoseconds(), Instant::now());
+    let request = |node: &Node| node.request(Method::GET, "/v1/recordings");
+    let reply = client.exchange(request, |reply| async move {
+        let date =
+            reply.headers().get("date").and_then(|it| rfc2822::parse(it.to_str().ok()?).ok());
+        Ok((reply.json().await?, date.map(|it| it.timestamp().as_nanosecond() as u64)))
+    });
+    let (list, date) = reply.await?;
+    // The date is rounded down to a second.
+    let corrected = |date: u64| {
+        own_time.clamp(date.saturating_sub(sent.elapsed().as_nanos() as u64), date + 1_000_000_000)
+    };
+    Ok((list, date.map_or(own_time, corrected)))
+}
+
+/// A fresh length that no request has named may be dropped before its turn comes. A failure shows when it is opened.
+async fn keep_lengths(client: &Client, lengths: impl Iterator<Item = &RecordingName>) {
+    let name = async |length: &RecordingName| {
+        let route = format!("/v1/recordings/{}", length.id);
+        _ = client.json::<SavedRecording>(|node| node.request(Method::GET, &route)).await;
+    };
+    let growing = lengths.skip(1).filter(|it| it.unfinished && !it.id.is_empty());
+    stream::iter(growing).for_each_concurrent(REQUESTS_AT_ONCE, name).await;
 }
 
 /// When the run of a folder that cannot be opened may have had events.

@@ -54,21 +54,22 @@ impl Target {
     }
 
     /// The recordings that a pattern stands for. There is at least one. `needed` is the latest time that matters.
+    /// Also gives the present time.
     pub(crate) async fn runs(
         &self,
         labels: &Labels,
         filter: &RecordingFilter,
-        needed: u64,
-    ) -> anyhow::Result<Vec<Run>> {
-        let runs = match self.client().await? {
-            Some(client) => many::on_cluster(client, filter, needed).await?,
+    ) -> anyhow::Result<(Vec<Run>, u64)> {
+        let (runs, now) = match self.client().await? {
+            Some(client) => many::on_cluster(client, filter).await?,
             None => {
                 labels.expect_none()?;
-                many::folders(&self.recording)?.into_iter().map(Run::Folder).collect()
+                let folders = many::folders(&self.recording)?;
+                (folders.into_iter().map(Run::Folder).collect(), contrail_api::unix_nanoseconds())
             }
         };
         let none = || anyhow!("no recording fits {}, so nothing was searched", self.as_typed());
-        if runs.is_empty() { Err(bad_input(none())) } else { Ok(runs) }
+        if runs.is_empty() { Err(bad_input(none())) } else { Ok((runs, now)) }
     }
 
     pub(crate) async fn open(&self) -> anyhow::Result<Recording> {

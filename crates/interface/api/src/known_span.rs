@@ -3,7 +3,7 @@
 //! To find nothing proves something only within that span. Flows, searches and questions about an
 //! instant all take it from here, for folders and for clusters.
 
-use std::{fmt, time::Duration};
+use std::{collections::HashSet, fmt, time::Duration};
 
 use contrail_query::Range;
 use contrail_recording::{Ending, Recording};
@@ -58,6 +58,14 @@ pub struct Gaps {
     pub unsaved_after: Option<Big>,
 }
 
+/// The moment of a search. No two clocks need agree on it, so a run has reached it only once it has saved since.
+#[derive(Clone, Debug)]
+pub struct Present {
+    asked_at: u64,
+    /// How far each run was saved at first.
+    saved_until: HashSet<u64>,
+}
+
 pub fn unix_nanoseconds() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
 }
@@ -109,10 +117,14 @@ impl KnownSpan {
 
     /// Whether the run seems to be saving, and has yet to save `time`.
     pub fn is_about_to_save(&self, time: u64) -> bool {
+        self.is_about_to_save_at(unix_nanoseconds(), time)
+    }
+
+    fn is_about_to_save_at(&self, now: u64, time: u64) -> bool {
         self.unsaved.is_some_and(|Range { first: saved_until, last }| {
             saved_until < time
                 && last == u64::MAX
-                && unix_nanoseconds().abs_diff(saved_until) < SAVING_PAUSE_NANOSECONDS_MAX
+                && now.abs_diff(saved_until) < SAVING_PAUSE_NANOSECONDS_MAX
         })
     }
 
@@ -139,6 +151,27 @@ impl KnownSpan {
                 .then_some(Range { first: saved_until, last: replaced_at.unwrap_or(over_by) }),
             replaced: replaced_at.map(|first| Range { first, last: over_by }),
         }
+    }
+}
+
+impl Present {
+    pub fn new(asked_at: u64, runs: &[KnownSpan]) -> Present {
+        Present {
+            asked_at,
+            saved_until: runs.iter().filter_map(|run| Some(run.unsaved?.first)).collect(),
+        }
+    }
+
+    /// Whether any of the runs is about to save more of what a search up to `last` needs.
+    pub fn must_wait_for(&self, runs: &[KnownSpan], last: u64) -> bool {
+        runs.iter()
+            .any(|run| run.is_about_to_save_at(self.asked_at, last.min(self.time_for(&[*run]))))
+    }
+
+    /// It lies beyond all that is saved of the runs that have stood still.
+    pub fn time_for(&self, runs: &[KnownSpan]) -> u64 {
+        let ends = runs.iter().filter_map(|run| self.saved_until.get(&run.unsaved?.first));
+        ends.map(|end| end.saturating_add(1)).fold(self.asked_at, u64::max)
     }
 }
 
@@ -205,6 +238,20 @@ mod tests {
             },
         });
         serde_json::from_value(claim).unwrap()
+    }
+
+    #[test]
+    fn a_run_whose_clock_is_ahead_has_reached_the_present_only_once_it_has_saved_again() {
+        let saved_until = |time| {
+            let claim = SavedRecording { saved_until: Some(Big(time)), ..run("shop", 1, 2) };
+            [KnownSpan::of_claim(&claim, &[])]
+        };
+        let present = Present::new(3 * HOUR - 20_000_000_000, &saved_until(3 * HOUR));
+        for (runs, lags) in [(saved_until(3 * HOUR), true), (saved_until(3 * HOUR + 1), false)] {
+            let gaps = runs[0].gaps_in(Range { first: 0, last: present.time_for(&runs) });
+            assert_eq!([present.must_wait_for(&runs, u64::MAX), !gaps.is_empty()], [lags; 2]);
+            assert!(!present.must_wait_for(&runs, 2 * HOUR));
+        }
     }
 
     #[test]

@@ -34,7 +34,7 @@ pub use investigation::{
     Suspect, Variable, VariableRequest,
 };
 pub use known_span::{
-    Gaps, KnownSpan, Lifetime, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,
+    Gaps, KnownSpan, Lifetime, Present, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,
 };
 pub use moment::{Moment, MomentError, times_between};
 pub use names::{Named, Readable, fits_pattern};

@@ -108,14 +108,13 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let wanted = Wanted { sides, search: search.filter()?, request: search.request(), filter };
     let mut printer = Printer { style, listed: 0, more: false };
     let asked_at = unix_nanoseconds();
-    let until_now = |times: Range| Range { last: times.last.min(asked_at), ..times };
+    let until = |now: u64, times: Range| Range { last: times.last.min(now), ..times };
     if target.is_pattern() {
         let (from, to) = wanted.filter.times();
         let filter = RecordingFilter::of_runs(Some(target.as_typed()), labels.joined(), from, to);
         let filter = filter.map_err(|problem| bad_input(anyhow!(problem)))?;
-        let times = until_now(filter.times());
-        let runs = target.runs(&labels, &filter, times.last).await?;
-        return search_many(&runs, times, &wanted, printer).await;
+        let (runs, now) = target.runs(&labels, &filter).await?;
+        return search_many(&runs, until(now, filter.times()), &wanted, printer).await;
     }
     labels.expect_none()?;
     let recording = target.open().await?;
@@ -125,7 +124,9 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     let term = wanted.filter.term(&recording).await?;
-    let gaps = target.known_span().await?.gaps_in(until_now(term.time));
+    // Only a folder's recorder shares this machine's clock.
+    let now = if target.on_cluster().await?.is_some() { u64::MAX } else { asked_at };
+    let gaps = target.known_span().await?.gaps_in(until(now, term.time));
     if !gaps.is_empty() {
         say!("The run {gaps}.");
     }

@@ -4,8 +4,8 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use contrail_api::{
     ApiError, ErrorCode, EventPage, EventSearch, Excerpt, KnownSpan, ManyEventsPage,
-    ManyEventsSearch, Newcomer, RecordingFilter, RecordingList, RecordingName, SAVES_POLL_PERIOD,
-    SAVES_WAIT_MAX, unix_nanoseconds,
+    ManyEventsSearch, Newcomer, Present, RecordingFilter, RecordingList, RecordingName,
+    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,
 };
 use contrail_query::Range;
 use utoipa_axum::routes;
@@ -53,16 +53,22 @@ async fn search_many_recordings(
     let first_page = Cursor { asked_at: unix_nanoseconds(), place: "", instruction: 0 };
     let Cursor { asked_at, place, instruction } =
         start.as_deref().map_or(Ok(first_page), parse_cursor)?;
-    let times = Range { last: filter.times().last.min(asked_at), ..filter.times() };
-    let deadline = tokio::time::Instant::now() + SAVES_WAIT_MAX;
-    let runs = loop {
+    let (deadline, mut present) = (tokio::time::Instant::now() + SAVES_WAIT_MAX, None);
+    let (runs, asked_at) = loop {
         let runs = runs_among(names::readable(&*service, &token).await?, &filter)?;
-        let any_lags = runs.iter().any(|run| run.span.is_about_to_save(times.last));
-        if start.is_some() || !any_lags || tokio::time::Instant::now() >= deadline {
-            break runs;
+        if start.is_some() {
+            break (runs, asked_at);
+        }
+        let spans = Vec::from_iter(runs.iter().map(|run| run.span));
+        let present = present.get_or_insert_with(|| Present::new(asked_at, &spans));
+        if !present.must_wait_for(&spans, filter.times().last)
+            || tokio::time::Instant::now() >= deadline
+        {
+            break (runs, present.time_for(&spans));
         }
         tokio::time::sleep(SAVES_POLL_PERIOD).await;
     };
+    let times = Range { last: filter.times().last.min(asked_at), ..filter.times() };
     let runs = &runs[runs.partition_point(|run| *run.place < *place)..];
     let Some((run, later)) = runs.split_first() else { return Ok(Json::default()) };
     let cursor = |run: &Listed, instruction| format!("{asked_at}.{}.{instruction}", run.place);
