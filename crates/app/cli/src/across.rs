@@ -23,7 +23,7 @@ use crate::{
     listing::{Filter, Style, noun},
     local::{self, Local},
     many::{self, Labels, Run},
-    output, progress,
+    output, progress, recording_folder,
     target::Target,
     words::counted,
 };
@@ -106,7 +106,8 @@ impl Options {
     ) -> anyhow::Result<(Folders<'a>, Scope)> {
         self.labels.expect_none()?;
         let own = PathBuf::from(target.as_typed()).canonicalize()?;
-        let pattern = self.among.as_ref().map_or_else(|| own.with_file_name("*"), PathBuf::from);
+        let first = recording_folder::first_part(&own).unwrap_or(&own);
+        let pattern = self.among.as_ref().map_or_else(|| first.with_file_name("*"), PathBuf::from);
         let mut others = many::folders(&pattern)?;
         if others.is_empty() && self.among.is_some() {
             return Err(bad_input(anyhow!("no folder of a recording fits {}", pattern.display())));
