@@ -1,6 +1,7 @@
 #include "signals.h"
 
 #include "memory.h"
+#include "streams.h"
 #include "traffic.h"
 
 #define BIT(signal) (1ULL << ((signal)-1))
@@ -130,6 +131,7 @@ bool signals_deliver(void) {
 }
 
 long wait_with_mask(const void *awaited, int64_t deadline, const uint64_t *mask) {
+    if (deadline == NEVER) streams_note_idle();
     if (!mask) return thread_wait(awaited, deadline);
     uint64_t before = current_thread->blocked_signals;
     current_thread->blocked_signals = *mask;

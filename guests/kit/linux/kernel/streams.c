@@ -17,6 +17,7 @@ size_t send_window;
 static struct stream *buckets[BUCKET_COUNT];
 /* The client for which the only thread waits. */
 static struct stream *awaited_client;
+static unsigned idle_waits, backend_calls;
 
 static void for_each_channel(void (*visit)(struct stream *)) {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
@@ -73,7 +74,8 @@ static long read_stream(struct file *file, void *bytes, size_t capacity, int fla
     bool was_full = stream->peer && room_of(stream->peer) == 0;
     unread_take(stream, length);
     stream->is_unanswered = true;
-    stream->waits_when_read = thread_waits;
+    stream->waits_when_read = idle_waits;
+    stream->calls_when_read = backend_calls;
     if (was_full) file_changed(&stream->peer->file);
     return length;
 }
@@ -83,13 +85,23 @@ static bool could_stall_all_clients(const struct stream *stream, int flags) {
            !(flags & MSG_DONTWAIT) && !stream->file.write_timeout;
 }
 
+void streams_note_idle(void) {
+    idle_waits++;
+}
+
+/* A program that has fallen idle since a message, and has asked no backend, is done with it. */
+static bool may_be_owed_a_reply(const struct stream *client) {
+    return client->is_unanswered &&
+           (client->waits_when_read == idle_waits || client->calls_when_read != backend_calls);
+}
+
 static bool another_client_waits(const struct stream *slow) {
     if (connections_mention_unaccepted()) return true;
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
         for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket) {
             bool is_live = each != slow && each->origin == ACCEPTED && !each->output_has_ended;
-            bool is_in_hand = each->is_unanswered && each->waits_when_read == thread_waits;
-            if (is_live && (is_in_hand || buffer_length(&each->unread) > 0)) return true;
+            if (is_live && (may_be_owed_a_reply(each) || buffer_length(&each->unread) > 0))
+                return true;
         }
     return false;
 }
@@ -124,6 +136,7 @@ static long write_stream(struct file *file, const void *bytes, size_t length, in
     if (room == 0) return -EAGAIN;
     stream->is_held_back = length > room;
     stream->is_unanswered = false;
+    if (stream->family && stream->origin != ACCEPTED) backend_calls++;
     stream->was_written_since_stop = traffic_is_stopping;
     /* The room comes from the lengths of earlier writes, on which this one's must not depend. */
     if (length > room) length = __kit_untainted(room);

@@ -41,8 +41,8 @@ struct stream {
     bool is_held_back;
     /* It was read from since it was last written to. */
     bool is_unanswered;
-    /* `thread_waits` at that read. A program that has waited since was done with it. */
-    unsigned waits_when_read;
+    /* The counts of idle waits, and of writes to backends, at that read. */
+    unsigned waits_when_read, calls_when_read;
     bool was_written_since_stop;
     /* What the recorder was last told of `unread`, and whether that may be out of date. */
     bool is_said_to_have_unread, has_news_of_unread;
@@ -91,6 +91,8 @@ void stream_break(struct stream *stream, int error);
 void stream_fail(struct stream *stream, int error);
 /* A client has come, or has sent something. */
 void streams_note_waiting_client(void);
+/* The program waits for any event, with no timeout. */
+void streams_note_idle(void);
 /* The traffic has ended. */
 void streams_end_all_input(void);
 /* The program is about to be ended, though it has not finished its work. */

@@ -87,12 +87,9 @@ static void schedule(void) {
     free_exited_thread();
 }
 
-unsigned thread_waits;
-
 long thread_wait(const void *awaited, int64_t deadline) {
     struct thread *thread = current_thread;
     if (signals_due(thread)) return -EINTR;
-    thread_waits++;
     thread->is_waiting = true;
     thread->awaited = awaited;
     timer_start(&thread->timeout, deadline);

@@ -29,8 +29,6 @@ extern unsigned thread_count;
 /* Lets other threads run, and takes in traffic. Gives 0 once `awaited` is woken, and otherwise
  * -ETIMEDOUT, or -EINTR for a signal. Any address can be awaited. */
 long thread_wait(const void *awaited, int64_t deadline);
-/* Counts the waits of all threads. */
-extern unsigned thread_waits;
 /* Like thread_wait, for a call that Linux makes again after a signal, unless it has a deadline. */
 long thread_wait_restartably(const void *awaited, int64_t deadline);
 /* Wakes up to `limit` threads, and says how many there were. */

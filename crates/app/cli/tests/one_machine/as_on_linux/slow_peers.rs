@@ -164,7 +164,10 @@ fn a_client_that_pauses_beside_idle_connections_gets_every_byte() {
 fn a_client_that_pauses_beside_one_whose_message_needed_no_reply_gets_every_byte() {
     let source = r#"static void run(void) {
         report(read(next_client(), block, 3));
-        usleep(1000);
+        signal(SIGALRM, do_nothing);
+        ualarm(100000, 100000);
+        poll(NULL, 0, -1);
+        ualarm(0, 0);
         int client = next_client();
         for (int i = 0; i < 32; i++) write(client, block, 1 << 20);
     }"#;
@@ -176,6 +179,23 @@ fn a_client_that_pauses_beside_one_whose_message_needed_no_reply_gets_every_byte
         service.read_to_end(&client);
     };
     check(source, peers, &["3", WHOLE]);
+}
+
+#[test]
+fn a_stalled_client_does_not_hold_up_one_whose_request_the_program_has_slept_on() {
+    let program = Program::build(
+        r#"static void run(void) {
+            int slow = next_client(), other = next_client();
+            read(other, block, 1);
+            usleep(1000);
+            write(slow, block, 32 << 20);
+            write(slow, block, 1);
+            write(other, "!", 1);
+        }"#,
+    );
+    let service = program.recorded();
+    let (_slow, mut other) = (service.client(b""), service.client(b"?"));
+    other.read_exact(&mut [0]).unwrap();
 }
 
 #[test]
