@@ -299,9 +299,11 @@ async fn a_querys_ranges_outlast_a_rollback() {
     let running = node.ask("running").await;
     let ids = [running.id, node.answer(&node.ask("done").await).await];
     let sinks = Some(Range { first: 0, last: 999 });
-    for id in ids {
-        node.query_store.save_division(id, Division(sinks)).await.unwrap();
-    }
+    node.query_store.save_division(ids[0], Division(sinks)).await.unwrap();
+    // As if another node had died right after its write.
+    let division = crate::stored::encode(&Division(sinks));
+    node.write(TxnOp::put(format!("/contrail/divisions/{}", ids[1]), division, None)).await;
+    node.query_store.division(ids[1]).await.unwrap().unwrap();
     node.keeper.store_waiting().await.unwrap();
     node.roll_back(&snapshot).await;
     node.keeper.catch_up().await.unwrap();

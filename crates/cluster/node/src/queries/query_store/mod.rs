@@ -27,15 +27,14 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::debts::Debt;
 use self::keys::{
-    ANSWERS, DIVISIONS, LARGE, LEFTOVERS, MARKS, OWNERS, QUERIES, RUNNING, answer_sizes_prefix,
-    ended_prefix, id_in, id_under, key, large_prefix, past_links_prefix, read_key, running_prefix,
+    ANSWERS, LARGE, LEFTOVERS, MARKS, OWNERS, QUERIES, RUNNING, answer_sizes_prefix, ended_prefix,
+    id_in, id_under, key, large_prefix, past_links_prefix, read_key, running_prefix,
 };
 pub(super) use self::keys::{idempotency_key, link_key, trace_name};
 pub(super) use self::ownership::Ownership;
 pub(crate) use self::restoring::{DivisionEntry, JobEntry, Retention, restore_jobs};
 use super::failures::{Advance, FailureHistory};
 use super::record::{Job, Record, Share};
-use super::sinks::Division;
 use super::state::State;
 use crate::access::QUERY_CLAIMS_MAX;
 use crate::group_commit::Change;
@@ -540,11 +539,6 @@ impl QueryStore {
     async fn count(&self, prefix: &str) -> Result<u64, ApiError> {
         let count = GetOptions::new().with_prefix().with_count_only();
         Ok(self.etcd.range(prefix, count).await.map_err(unavailable)?.count() as u64)
-    }
-
-    pub(super) async fn division(&self, id: QueryId) -> Result<Option<Division>, ApiError> {
-        let entry = self.etcd.get(&key(DIVISIONS, id)).await.map_err(unavailable)?;
-        entry.as_ref().map(decode).transpose()
     }
 
     async fn fenced(&self, ownership: &Ownership, changes: Vec<TxnOp>) -> Result<bool, ApiError> {

@@ -21,7 +21,7 @@ use crate::metrics::QueryMetrics;
 use crate::queries::record::{Job, Record, unix_milliseconds};
 use crate::queries::sinks::Division;
 use crate::queries::{CONFLICTS_MAX, contended};
-use crate::stored::{encode, unavailable};
+use crate::stored::{decode, encode, unavailable};
 
 /// A job as one change left it.
 #[derive(Serialize, Deserialize)]
@@ -153,8 +153,17 @@ impl QueryStore {
         division: Division,
     ) -> Result<Division, ApiError> {
         DivisionEntry { id, division }.enter(&self.etcd).await?;
-        let division = self.division(id).await?.ok_or_else(|| super::unknown_query(id))?;
-        if let Some(ledger) = &self.ledger {
+        self.division(id).await?.ok_or_else(|| super::unknown_query(id))
+    }
+
+    /// Every reader adds it to the ledger, since whoever saved it may have died just then.
+    pub(in crate::queries) async fn division(
+        &self,
+        id: QueryId,
+    ) -> Result<Option<Division>, ApiError> {
+        let found = self.etcd.get(&key(DIVISIONS, id)).await.map_err(unavailable)?;
+        let division = found.as_ref().map(decode).transpose()?;
+        if let Some((ledger, division)) = self.ledger.as_ref().zip(division) {
             ledger.add_once(Entry::Division(DivisionEntry { id, division })).await;
         }
         Ok(division)
