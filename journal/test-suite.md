@@ -123,4 +123,5 @@ The earlier objection to a lighter load was that it hides such faults. They now 
 | A lower priority for the other tests | The engine's tests watch their executors too, and would be the starved ones. |
 | The other tests first | Twelve clusters still share the machine with each other, the page's tests and Python's. |
 
-We chose the last. No test's limit, workload or seed has changed.
+We chose the last. No test's limit or seed has changed, and the load still reaches 300.
+The second reader objects that no test takes the CPU from Ceph itself, so uploads that stand still on a starved store would now be seen less often.

@@ -19,4 +19,4 @@ All finders are models. The letter says which:
 | AS | nobody: the project's own tests |
 | K | nobody: the project knew these already |
 
-See also [what the fixes cost](costs.md), [the tests that they changed](changed-tests.md), and the checks of the promises [before](promises-checked.md) and [after](promises-checked-again.md) the first fixes.
+See also [what the fixes cost](costs.md), [the tests that they changed](changed-tests.md), and the checks of the promises [before](promises-checked.md) and [after](promises-checked-again.md) the first fixes, and [with rollbacks of etcd](promises-checked-with-rollbacks.md).

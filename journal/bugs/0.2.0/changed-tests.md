@@ -85,3 +85,53 @@ A third reader found most changes stricter or as strict. These were looser. The 
 | `nobody_gains_or_loses_access_in_any_order_of_a_restores_steps` | It drains the ledger before each loss of etcd, which removes the timing in which it once failed. |
 | `runs_that_share_lengths_each_have_their_own_graph`, `a_length_that_begins_before_its_runs_graph_is_not_called_linked_and_can_be_linked` | They wait for the graph, so a first query that waits 30 s and replays would pass. |
 | The test of a stream that stands still without etcd | Its early return no longer checks that the last row is missing. |
+
+## From `55e080be` to `12a98ba1`
+
+A reader who wrote none of the changes, and ran nothing.
+
+### Looser
+
+| commit | test | change | verdict, and the strict replacement |
+|---|---|---|---|
+| `097603ed` | `scripts/test` | The clusters run after the other tests. None is dropped. | **A lighter load, only half made up for.** `cluster_queries/starvation.rs` starves the nodes of CPU and stalls etcd, but leaves Ceph alone. `store/starved.rs` pauses daemons and drops heartbeats, but takes no CPU away and has no node. So uploads that stand still on a starved store, as CI saw, are hidden. Make K35's experiment a test: Ceph and its supervisors on one core beside busy loops, uploads acknowledged, and no daemon marked down. |
+| `ff0270fa` | `every_promise_holds_in_a_storm_while_queries_scout` | After a failure, 500 seeds for 300. Two floors stay at over 10. | **Looser,** though it checks the promises on more seeds. It hides a fall of 40% in what summaries win, and changes the seeds of a failing fault test. Keep over 10 on the first 300, or at least demand over 17 of 500. |
+| `a5737871` | Three tests of stopped uploads in the catalog's `space.rs` | Two replace them. The upload grows from 6% to 12%. At 86% its room is no longer freed. | Stricter on resuming, **looser on others' room.** 6% of a store at 76% leaves 70%, where graphs are refused, and from 79% on nothing is given back. Only the second is told as a cost. Keep both as expected failures. |
+| `ff0270fa` | `passes_over_huge_events_give_up_before_they_pass_the_memory` | The refusal at 400 MiB is demanded of larger events. The old case may end either way. | As strict on the peak, **slightly looser** on the outcome. The new test compares only 500 and 1,000 MiB. Demand the answer at 400 too. |
+| `3405a253` | The page's comparison of CSV tables | Its decoder drops a byte order mark on both sides. | **Slightly looser:** it hides a stray mark in either table. Compare bytes, and demand the mark where it is meant. |
+
+### Stricter or as strict
+
+| commit | test | change | verdict |
+|---|---|---|---|
+| `c6bd6ebd` | `a_querys_readers_follow_its_claims_…` | AC5's assertion is **reversed:** it demands the refusal and its reason. | As exact, and argued from P64. It is a decision, and must not count as a fix. The check of the stream is stricter. |
+| `77602ded`, `590441e3` | F3's and K12's tests | They demand a refusal that names both fields, and a list of customers, for the one right value. | Exact, but F3's goal is lowered. K12's old assertion follows from the new. What is left of each is expected to fail. |
+| several | K4, K6, K9, K26, K50, K54, Z10, O3, O142, Q350, Q640, AS3, D1 | No longer expected to fail. | Stricter: each assertion is kept. K4's now waits for the notice that recording goes on, and K54's repeat carries the client's secret. Other cases of K9, K26, O3, Q350 and D1 are expected to fail. |
+| `fadd2d85` | `the_sequential_pass_runs_no_guest_unconfined` | Joins the list of refusals. The recorder takes its place for K22. | Stricter. |
+| `7de81e2b` | `…_keeps_the_learners_place` | Demands the rejoin and the old vote's removal, for the wait. | As strict for the new design. It does not check the order that its new name claims. |
+| `a91dcc42` | `a_silent_storage_daemon_gets_longer_while_all_hosts_are_slow` | A grace of 60 s for 10. | As strict. Each is the default of its time, so only the beacons' limit shows a reaction. |
+| `0b3e4458`, `e09032d3`, `ca24d1ee` | Followers, lost answers, orders of a restore | No query to warm up, repaired parts are read back, and a last token is not waited for. | Stricter. |
+| `fb44a5de` | The checker | Excuses only a recorder that died of the kill, and refuses a fault that it dropped. | Stricter. |
+| `c4d87bf4` | `each_answer_pins_its_fresh_length_…` | Renamed. A stored answer pins too. | As strict. That pin's release is not checked here. |
+| `0635e615` | `events_follow_a_step_forward_that_lasts` | 3 s for 60. | Stricter. |
+| `3405a253` | The page's test of a growing run's name | Also reloads. | Stricter. |
+| several | Helpers of the simulation, tokens, graphs, caches, memory and names | Follow new signatures and fields. | As strict. |
+
+### New tests that are weak
+
+| commit | test | weakness |
+|---|---|---|
+| `a91dcc42` | `live_storage_daemons_that_all_miss_their_heartbeats_are_not_marked_down` | Any note of "get less time" excuses it, and the product writes one whenever it shortens the grace, rightly or not. Verdicts for missing beacons are not counted. Demand five daemons up, and excuse only a stall that the test has measured. |
+| `16393f26`, `9add5fe9` | `a_service_is_recorded_again_once_its_disk_has_room` | Any status but 0 passes, so a crash does. Demand 1. |
+| `3396a79b` | `a_link_ends_though_its_executors_ignore_the_cuts_of_lost_epochs` | Any failure of the link passes. |
+
+### Tests that depend on the machine
+
+| commit | test | how |
+|---|---|---|
+| `4d4ec01d` | `no_query_is_adopted_and_no_token_is_called_unknown_during_a_recovery` | Sleeps 2 s for a request to be admitted and 5 s for an adoption, so a slow machine may miss the case. |
+| `e09032d3` | `a_cluster_with_no_outage_refuses_next_to_nothing` | Four stalls that are too short to be logged fail it. |
+| `0b3e4458` | The followers' first queries, and the repair's count of attempts | A crowded machine may miss the graph, or lose a lease. |
+| `a5737871` | `a_large_upload_that_is_refused_halfway_…` | Sleeps 1 s for a cached reading to lapse. |
+| `220bba95`, `5582c3f0` | `a_client_that_pauses_beside_one_whose_message_needed_no_reply_…` | Counts on an alarm of 100 ms and a real pause. |
+| `16fb034b` | `a_summary_on_tmpfs_is_never_trusted_…` | Needs a writable tmpfs for shared memory. |
