@@ -28,11 +28,13 @@ and answered on one of their two connections. Another run acknowledged no upload
 and less only for a reason (`grace.rs`): a daemon has not greeted for 9 s, the others are quick, or a link is cut. The check of the copies waits up to 30 s for an answer, for as long as the map stands.
 
 A first version left the limit for beacons at 30 s. In the forced case that marked four daemons down in its turn. So both limits are ten minutes while most daemons are reported and greet.
+None was then marked down, in one run. Each daemon had 0.4% of a core, and no upload ended in those 70 s, as before. So the second cause is only read from the code, and its fix was not seen to bring an upload through.
+An upload beside a frozen daemon took 4.6 s, and 7.0 s if the leading monitor froze with it.
 
 **Cost.** A daemon that hangs and still greets is marked down after 10 s, where it was 2, or after a minute if the others are slow too. A frozen one in a wholly starved store takes 30 s.
 If the leading monitor's supervisor is itself frozen, the missing beacons take 15 s.
 
-**Left.** Ceph's abort is not mended, but has lost its trigger, and the supervisor starts the daemon again. A starved store is still slow.
+**Left.** Ceph's abort is not mended, but its trigger is rarer, and the supervisor starts the daemon again. A starved store is still slow.
 
 **Tests.** `live_storage_daemons_that_all_miss_their_heartbeats_are_not_marked_down`, `a_reported_daemon_is_alive_for_as_long_as_it_greets` and `a_patient_session_gets_the_answer_of_a_daemon_that_stalls_for_seconds`.
 `a_silent_storage_daemon_gets_longer_while_all_hosts_are_slow` now demands a grace of 60 s, where it demanded 10.
