@@ -14,7 +14,7 @@ and in the first `unrecorded` and `complete` are right. Only a list of the servi
 **Calls from a new address.** A run that listens at one address of its host may dial from another. So any unpaired call from the callee's own host is now in doubt beside a silent run
 (`a_run_that_has_been_silent_for_hours_is_in_doubt_for_any_call_from_the_callees_own_host`). **Cost:** behind an unrecorded proxy on the service's host, a dead run spoils flows until it is deleted.
 
-**Open.** Such a call from another host is, byte for byte, a customer's beside a dead run. Dropping the hour was tried. It mends the open test, and fails
-`a_run_that_has_been_silent_for_hours_leaves_only_connections_to_its_address_in_doubt`, whose recordings differ only in the caller's address. One uploaded copy of a killed run would then make every later flow incomplete. So it was taken back.
+**Open.** Such a call from another host is, byte for byte, a customer's beside a dead run. Dropping the hour was weighed, and not run. It would mend the open test, and fail
+`a_run_that_has_been_silent_for_hours_leaves_only_connections_to_its_address_in_doubt`, whose caller differs only in its address. One uploaded copy of a killed run would then make every later flow incomplete.
 
 **Test.** `a_run_that_has_been_silent_for_hours_is_in_doubt_for_a_call_from_a_new_address` (expected to fail), `a_silent_run_stays_in_doubt_until_it_is_known_to_be_over`, `a_silent_run_is_in_doubt_at_an_address_that_it_had_only_in_its_middle`.

@@ -17,6 +17,6 @@ A flow with no graph, or with `--cold`, still scouts.
 
 A graph that saw the whole run can clear a counter that scouts cannot. So a flow that is computed again might differ from the stored one in its gaps. The repair therefore tries each choice of gaps, for up to ten services, until the SHA-256 fits.
 
-**Cost.** The graphs' format is 12, so each is linked again. In a graph that begins at a checkpoint, pointers and counters are no longer clean, so it is larger and slower to make.
+**Cost.** The graphs' format is 12, so each is linked again. In a graph that begins at a checkpoint, pointers and counters are no longer clean, so it is larger and slower to make. That was not measured.
 
 **Tests.** `a_graph_tells_with_no_replay_whether_an_output_has_expired_sources` asks a recording whose checkpoints are gone, and compares with the oracle and with scouts. `a_flow_that_is_computed_again_finds_the_gaps_that_were_stored`.
