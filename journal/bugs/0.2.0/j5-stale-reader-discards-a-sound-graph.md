@@ -20,4 +20,4 @@ A generation is now random, since a deleted graph's successor began at 0 again. 
 **Later.** That fix let one failed read discard a whole graph, which a loaded store can cause. Queries and followers now read a second time before they call a graph damaged.
 Real damage costs a query half a second more for that.
 
-**Tests.** `only_a_root_that_should_be_whole_has_its_graph_discarded`, `a_query_whose_roots_keep_being_deleted_reads_the_newest_and_discards_nothing`. J11 has none, since the write that raced is gone.
+**Tests.** `only_a_root_that_should_be_whole_has_its_graph_discarded`, `a_query_whose_roots_keep_being_deleted_reads_the_newest_and_discards_nothing`. J11 later got `the_end_of_a_reading_leaves_the_hold_of_its_nodes_next`. The second read has no test yet.

@@ -2,7 +2,7 @@
 
 **Known** from the project's own campaigns. [Lapsed leases](k26-a-lapsed-lease-ends-the-work.md) were mended before.
 
-**How it showed.** In the simulation, a link that lost its planner at nine tenths took over half as long again. One whose planners each lived for half of its time never ended.
+**How it showed.** In the simulation, a link that lost its planner at nine tenths took over half as long again. One whose planners each lived for half of its time should never end, though that test was not run on the old code.
 
 **Cause.** Only the planner knew which segments had been written, and where the saved results were. Its count of losses went with it too, so lost planners never made a link save.
 

@@ -1,0 +1,12 @@
+# K28. Harmless queries fail as `crashed` (open)
+
+It was a known issue. **No fix was tried,** since we found none that is sound.
+
+**Cause.** If nodes die sooner than a task can end, a query makes no progress while its coordinators die. That is just what a query that kills them looks like.
+
+| weighed | why not |
+|---|---|
+| pardon a query if nodes go on dying while it rests | Two guilty queries would pardon each other, and kill nodes for ever |
+| allow more deaths | A guilty query would take as many more nodes with it |
+
+**Test.** `a_harmless_query_is_not_blamed_for_nodes_that_die_sooner_than_its_tasks_end`, which is expected to fail.
