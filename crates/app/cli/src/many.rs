@@ -150,7 +150,7 @@ async fn open_folder(path: &Path, needed: u64) -> anyhow::Result<(Recording, Kno
         Err(Error::Missing) => return Err(anyhow!(Newcomer::PROBLEM)),
         opened => opened?,
     };
-    let look = || pulse::lifetime(path, recording.facts().instructions);
+    let look = || pulse::lifetime_beyond(path, &recording);
     let (mut lifetime, deadline) = (look(), Instant::now() + SAVES_WAIT_MAX);
     loop {
         let span = KnownSpan::of_recording(&recording, lifetime).await?;

@@ -16,7 +16,7 @@ use contrail_api::{Lifetime, unix_nanoseconds};
 use contrail_machine::InstructionCount;
 use contrail_recording::{Ending, LatestEvent, Recording, may_have_writer};
 use rustix::{
-    fs::{AtFlags, CWD, StatxFlags, statx},
+    fs::{major, minor},
     time::{ClockId, clock_gettime},
 };
 
@@ -45,12 +45,13 @@ struct Beat {
 }
 
 impl Pulse {
-    /// If the file cannot be written, readers only know less.
-    pub(crate) fn start(folder: &Path, latest_event: LatestEvent) -> Pulse {
+    /// If the file cannot be written, readers only know less. The service `began` at that time.
+    pub(crate) fn start(folder: &Path, began: u64, latest_event: LatestEvent) -> Pulse {
         let (path, (stop, stopped)) = (folder.join(PULSE_NAME), mpsc::channel());
         if let Ok(file) = File::create_new(&path) {
             std::thread::spawn(move || {
-                if keep_beating(&file, mount(&path).unwrap_or(0), &latest_event, &stopped).is_err()
+                if keep_beating(&file, mount(&path).unwrap_or(0), began, &latest_event, &stopped)
+                    .is_err()
                 {
                     _ = fs::remove_file(path);
                 }
@@ -70,6 +71,15 @@ impl Drop for Pulse {
             _ = fs::remove_file(self.folder.join(PULSE_NAME));
         }
     }
+}
+
+/// What the folder's pulse says of the run beyond its `recording`.
+pub(crate) fn lifetime_beyond(folder: &Path, recording: &Recording) -> Lifetime {
+    let lifetime = lifetime(folder, recording.facts().instructions);
+    // The clock may have been set back since.
+    let last_event = recording.manifest().times().map(|(_, last)| last.0);
+    let least = last_event.max(lifetime.began).unwrap_or(0).saturating_add(1);
+    Lifetime { over_by: lifetime.over_by.map(|time| time.max(least)), ..lifetime }
 }
 
 /// What the folder's pulse, if it has one, says of its run beyond the first `length` instructions.
@@ -95,13 +105,19 @@ pub(crate) fn lifetime(folder: &Path, length: InstructionCount) -> Lifetime {
     }
 }
 
-/// Differs after each reboot, and each time that the file system is mounted. Before Linux 6.8, a mount
-/// may get the number of an earlier one.
+/// Differs after each reboot, and each time that an ext4 or XFS is mounted anew. Unlike a mount's
+/// number, it is the same in all containers.
 fn mount(path: &Path) -> Option<u64> {
-    const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+    let device = path.metadata().ok()?.dev();
+    let entry_in_sysfs = || {
+        let disk =
+            fs::read_link(format!("/sys/dev/block/{}:{}", major(device), minor(device))).ok()?;
+        let (name, kinds) = (disk.file_name()?, fs::read_dir("/sys/fs").ok()?);
+        kinds.flatten().find_map(|kind| kind.path().join(name).metadata().ok())
+    };
+    let entry = entry_in_sysfs().map_or(0, |entry| entry.ino());
     let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
-    let status = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID | UNIQUE_MOUNT_ID).ok()?;
-    let hash = blake3::hash(&[boot, status.stx_mnt_id.to_le_bytes().into()].concat());
+    let hash = blake3::hash(&[boot, entry.to_le_bytes().into()].concat());
     hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes)
 }
 
@@ -119,10 +135,11 @@ fn boot_time() -> u64 {
 fn keep_beating(
     file: &File,
     mount: u64,
+    began: u64,
     events: &LatestEvent,
     stopped: &mpsc::Receiver<()>,
 ) -> io::Result<()> {
-    let (inode, began) = (file.metadata()?.ino(), unix_nanoseconds());
+    let inode = file.metadata()?.ino();
     loop {
         // The time comes first, so that every earlier event is counted.
         let (time, latest_event) = (unix_nanoseconds(), events.instruction().0);

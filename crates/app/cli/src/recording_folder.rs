@@ -27,7 +27,7 @@ pub(crate) struct RecordingFolder {
     /// Whether `chunks` was absent at first, so that all in it is ours.
     owns_chunks: bool,
     _lock: File,
-    _made: NewFolders,
+    made: Option<NewFolders>,
 }
 
 impl RecordingFolder {
@@ -38,7 +38,8 @@ impl RecordingFolder {
         let in_use = || bad_input(anyhow!("another command is writing a recording there"));
         let lock = lock(&path.join(WRITER_LOCK_NAME)).with_context(creating)?.ok_or_else(in_use)?;
         let owns_chunks = !exists(&path.join(CHUNKS_NAME));
-        let folder = RecordingFolder { path: path.into(), owns_chunks, _lock: lock, _made: made };
+        let folder =
+            RecordingFolder { path: path.into(), owns_chunks, _lock: lock, made: Some(made) };
         // The lock's last holder may have finished since the first look.
         refuse_a_recording(path)?;
         _ = fs::remove_file(path.join(PULSE_NAME));
@@ -48,6 +49,12 @@ impl RecordingFolder {
     /// For a run that cannot be recorded again. If its manifest is missing, it may have been lost.
     pub(crate) fn keep_chunks(&mut self) {
         self.owns_chunks = false;
+    }
+
+    /// For a folder that is to hold its service's next recording.
+    pub(crate) fn keep_all(mut self) {
+        self.keep_chunks();
+        self.made.take().into_iter().for_each(NewFolders::keep);
     }
 
     pub(crate) fn store(&self) -> Result<Arc<dyn ObjectStore>, Error> {

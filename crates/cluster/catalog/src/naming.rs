@@ -84,7 +84,15 @@ impl Catalog {
         let is_in_line = |claim: &Entry| {
             claim.label.owner == new.label.owner && claim.requested_name() == new.label.name
         };
-        if !is_in_line(holder) || new.label.started() < holder.label.started() {
+        // A service goes on in a new recording when its clock is set back, and the cluster may share that clock.
+        let follows_step_back = new.can_grow()
+            && !contents.manifest.facts().start.is_zero()
+            && holder.length.times.is_some_and(|(_, last)| {
+                last / NANOSECONDS_PER_MILLISECOND
+                    > unix_milliseconds() + CLOCK_ERROR_MILLISECONDS_MAX
+            });
+        let is_older = new.label.started() < holder.label.started() && !follows_step_back;
+        if !is_in_line(holder) || is_older {
             return Ok(false);
         }
         // A copy of one length of a run is no newer run. Runs that only begin alike can still grow.

@@ -54,6 +54,7 @@ pub(crate) struct Ledger {
     backlog_bytes: u64,
     /// Set while the cluster lacks the start of the run.
     bytes_max: Option<u64>,
+    has_overflowed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -202,7 +203,13 @@ impl Ledger {
     /// Whether a run that cannot be sent has used up its room. True only once, so that its end is saved.
     pub(crate) fn take_overflow(&mut self) -> bool {
         let overflows = self.bytes_max.is_some_and(|max| self.bytes() > max);
+        self.has_overflowed |= overflows;
         self.bytes_max.take_if(|_| overflows).is_some()
+    }
+
+    /// Whether the cluster has, or will get, a length of the run.
+    pub(crate) fn makes_a_recording(&self) -> bool {
+        self.newest.is_some() && self.bytes_max.is_none() && !self.has_overflowed
     }
 
     fn bytes(&self) -> u64 {

@@ -15,6 +15,7 @@ mod mending;
 mod saves;
 mod sender;
 mod spool;
+mod succession;
 mod transfer;
 mod uptime;
 
@@ -31,6 +32,7 @@ pub use mending::restore_checkpoints;
 pub use saves::recording_store;
 pub use sender::{Report, Sender};
 pub use spool::Spool;
+pub use succession::Succession;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

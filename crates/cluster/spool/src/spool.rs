@@ -191,14 +191,8 @@ impl Spool {
         }
     }
 
-    /// Binds the `new` address of a later recording of this run to the same cluster and user.
-    pub fn pass_on(&self, new: Address) -> Address {
-        match self.address.lock().expect("no holder panics").clone() {
-            Some(Address { cluster, token_hash, user, .. }) => {
-                Address { cluster, token_hash, user, ..new }
-            }
-            None => new,
-        }
+    pub(crate) fn address(&self) -> Option<Address> {
+        self.address.lock().expect("no holder panics").clone()
     }
 
     pub(crate) fn write_address(&self, address: &Address) -> io::Result<()> {

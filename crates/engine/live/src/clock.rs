@@ -22,6 +22,8 @@ pub(crate) struct Clock {
     warn: fn(&str),
     /// By how many nanoseconds the guest takes the wall clock to be ahead of the steady one.
     lead: i64,
+    /// Whether the guest is to be told that once more.
+    pub(crate) repeats_lead: bool,
 }
 
 /// The times of events must never decrease. So if they followed a wall clock that is a day ahead for
@@ -45,7 +47,14 @@ struct EventClock {
 impl Clock {
     pub(crate) fn start(warn: fn(&str)) -> Clock {
         let events = EventClock::default();
-        Clock { wall_at_start: wall(), started_at: Instant::now(), events, warn, lead: 0 }
+        Clock {
+            wall_at_start: wall(),
+            started_at: Instant::now(),
+            events,
+            warn,
+            lead: 0,
+            repeats_lead: false,
+        }
     }
 
     /// It follows the wall clock, but stands still if that is set back.
@@ -85,10 +94,12 @@ impl Clock {
         // The thread may be held up between two readings, so they give only a range.
         let [before, wall, after] = [self.steady(), wall(), self.steady()].map(|it| it.0 as i64);
         let lead = self.lead.clamp(wall - after, wall - before);
-        ((lead - self.lead).abs() >= LEAST_STEP_NANOSECONDS).then(|| {
-            self.lead = lead;
-            lead
-        })
+        (std::mem::take(&mut self.repeats_lead)
+            || (lead - self.lead).abs() >= LEAST_STEP_NANOSECONDS)
+            .then(|| {
+                self.lead = lead;
+                lead
+            })
     }
 }
 

@@ -429,6 +429,10 @@ impl Traffic for Bridge {
         self.clock.set_back()
     }
 
+    fn rouse(&mut self) {
+        self.clock.repeats_lead = true;
+    }
+
     fn real_random(&mut self) -> Option<u64> {
         Some(rand::rng().next_u64())
     }

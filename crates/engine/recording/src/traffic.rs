@@ -57,6 +57,9 @@ pub trait Traffic {
         false
     }
 
+    /// Gives a waiting guest a message that changes nothing, if there is such a one.
+    fn rouse(&mut self) {}
+
     /// Live traffic has randomness. Otherwise every run draws the same values.
     fn real_random(&mut self) -> Option<u64> {
         None

@@ -114,7 +114,9 @@ impl Demand {
             (service.can_grow, service.replaced) = (true, span.replaced);
             service.unsaved = Some(Range { first, last: end.min(given_up) });
             service.silent = (end > given_up).then_some(Range { first: given_up, last: end });
-            let has_caught_up = has_saved_since(span, earlier) && saved_until >= self.asked_at;
+            // A run that is over can seem saved beyond the question, if its clock was ahead.
+            let has_caught_up =
+                end == u64::MAX && has_saved_since(span, earlier) && saved_until >= self.asked_at;
             if self.direction == Direction::Sinks && !has_caught_up && first <= self.times.last {
                 service.gaps.unsaved_after = Some(Big(saved_until));
             }
@@ -174,4 +176,17 @@ fn doubt(span: KnownSpan, earlier: Option<KnownSpan>) -> u64 {
 fn has_saved_since(span: KnownSpan, earlier: Option<KnownSpan>) -> bool {
     let saved_until = |span: KnownSpan| span.unsaved.map(|times| times.first);
     saved_until(span) > earlier.and_then(saved_until)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_that_was_cut_short_while_its_clock_was_ahead_has_not_caught_up() {
+        let span = KnownSpan::of_newcomer(Range { first: 2000, last: 2001 });
+        let demand = Demand { direction: Direction::Sinks, times: Range::ALL, asked_at: 1000 };
+        let service = demand.service(RecordingId([0; 32]), span, None);
+        assert_eq!(service.gaps.unsaved_after, Some(Big(2000)));
+    }
 }

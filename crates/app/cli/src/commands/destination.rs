@@ -9,12 +9,12 @@ use std::{
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use contrail_api::NewUpload;
+use contrail_api::{NewUpload, unix_nanoseconds};
 use contrail_recording::{
     Ending, Error, LatestEvent, Notice, Options, Progress, Recording, RecordingId, Reserve,
     Retention, Saving, Sequels, Traffic, record_and_save, record_service,
 };
-use contrail_spool::{Address, Login, Spool, recording_store};
+use contrail_spool::{Address, Login, Spool, Succession, recording_store};
 use futures::future::join_all;
 use indicatif::{HumanCount, ProgressBar};
 use object_store::ObjectStore;
@@ -63,6 +63,9 @@ pub(crate) struct Run<'a> {
     /// The caller moves it along as the traffic is used up.
     pub(crate) bar: ProgressBar,
 }
+
+/// It is emptied once its service is recorded in another, so that readers see its end.
+type OpenFolder = Arc<Mutex<Option<(RecordingFolder, Pulse)>>>;
 
 impl Destination {
     /// Records traffic that can be had again. It goes straight to the cluster, at the upload's pace.
@@ -125,12 +128,12 @@ impl Destination {
         // Leftovers may be what has filled the disk, so they are sent even if no spool can be made.
         let leftovers = Leftovers::start(root, login.clone());
         let is_service = traffic.real_time().is_some();
-        let newest = Arc::default();
+        let succession = Succession::default();
         let mut spools = Preparations::new(root, |earlier| {
             if earlier > 0 {
                 mention_sequel(format!("as a new run of {}", self.name()));
             }
-            self.prepare_spool(run, root, login.clone(), is_service, Arc::clone(&newest))
+            self.prepare_spool(run, root, login.clone(), is_service, succession.clone())
         });
         let first = spools.first().await?;
         let outcome = run.record_all(first, &mut *traffic, &mut spools);
@@ -164,7 +167,7 @@ impl Destination {
         root: &Path,
         login: Login,
         is_service: bool,
-        newest: Arc<Mutex<Option<Arc<Spool>>>>,
+        succession: Succession,
     ) -> (Preparation<Spooling>, Saving) {
         let made = Arc::<OnceLock<Arc<Spool>>>::default();
         let spool = made.clone();
@@ -178,15 +181,14 @@ impl Destination {
         let (retention, latest_event) = (saving.retention.clone(), saving.latest_event.clone());
         let (root, reserve) = (root.to_owned(), saving.reserve.clone().unwrap_or_default());
         let address = Address::new(&login, self.name(), self.labels.iter().cloned().collect());
-        let earlier = newest.lock().expect("no holder panics").clone();
-        let address = earlier.iter().fold(address, |address, spool| spool.pass_on(address));
+        let address = succession.next(address);
         let preparation = Preparation::start(move || {
             let no_spool = format!("cannot make a spool in {} (--spool moves it)", root.display());
             let spool =
                 Spool::create_for(&root, &address, retention, latest_event).context(no_spool)?;
             reserve.fill(spool.path());
             _ = made.set(spool.clone());
-            *newest.lock().expect("no holder panics") = Some(spool.clone());
+            succession.note_made(spool.clone());
             let store = if is_service { spool.store() } else { spool.paced_store() };
             Ok((Spooling::start(spool, address, login), store))
         });
@@ -212,19 +214,21 @@ impl Run<'_> {
         path: &Path,
         mut traffic: Box<dyn Traffic>,
     ) -> anyhow::Result<Recording> {
+        let began = unix_nanoseconds();
         let mut folders = Preparations::new(path, |earlier| {
             if earlier == 0 {
-                return self.prepare_folder(path.into());
+                return self.prepare_folder(path.into(), began);
             }
             let part = path.join(format!("{PART_PREFIX}{}", earlier + 1));
             mention_sequel(format!("into {}", part.display()));
-            self.prepare_folder(part)
+            self.prepare_folder(part, began)
         });
         let first = folders.first().await?;
         let outcome = self.record_all(first, &mut *traffic, &mut folders);
         drop(traffic);
-        let mut folders = folders.finish().await;
-        if let (Ok(recording), Ok((_, pulse))) = (&outcome, &mut folders[0]) {
+        let if_open = |kept: anyhow::Result<OpenFolder>| kept.map(|kept| take(&kept)).transpose();
+        let mut folders = Vec::from_iter(folders.finish().await.into_iter().filter_map(if_open));
+        if let (Ok(recording), Some(Ok((_, pulse)))) = (&outcome, folders.first_mut()) {
             pulse.end_with(recording);
         }
         if !outcome.as_ref().is_err_and(Error::is_bad_input) {
@@ -234,15 +238,22 @@ impl Run<'_> {
         outcome.map_err(|error| failure(error, path.display()))
     }
 
-    fn prepare_folder(&self, path: PathBuf) -> (Preparation<(RecordingFolder, Pulse)>, Saving) {
-        let saving = self.saving_to_disk(announce);
+    fn prepare_folder(&self, path: PathBuf, began: u64) -> (Preparation<OpenFolder>, Saving) {
+        let open = OpenFolder::default();
+        let to_close = open.clone();
+        let saving = self.saving_to_disk(move |notice| match notice {
+            Notice::Closed => take(&to_close).into_iter().for_each(|(folder, _)| folder.keep_all()),
+            _ => announce(notice),
+        });
         let latest_event = saving.latest_event.clone();
         let reserve = saving.reserve.clone().unwrap_or_default();
         let preparation = Preparation::start(move || {
             let folder = claim(&path)?;
             reserve.fill(&path);
             let store = recording_store(&path).map_err(|it| failure(it, path.display()))?;
-            Ok(((folder, Pulse::start(&path, latest_event)), store))
+            let pulse = Pulse::start(&path, began, latest_event);
+            *open.lock().expect("no holder panics") = Some((folder, pulse));
+            Ok((open, store))
         });
         (preparation, saving)
     }
@@ -311,6 +322,10 @@ impl Run<'_> {
             latest_event: LatestEvent::default(),
         }
     }
+}
+
+fn take(folder: &OpenFolder) -> Option<(RecordingFolder, Pulse)> {
+    folder.lock().expect("no holder panics").take()
 }
 
 fn mention_sequel(place: String) {

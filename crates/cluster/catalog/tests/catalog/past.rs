@@ -391,3 +391,16 @@ async fn a_week_of_lengths_is_remembered_to_have_expired() {
         assert_eq!(catalog.has_expired(id(number)).await.unwrap(), has_expired);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recording_that_follows_a_step_back_of_the_clock_takes_the_name() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let mut service = Service::start(catalog).await;
+    end_first_generation(&mut service).await;
+    let [_, sequel, _] = service.record();
+    Sample::early_riser(u64::MAX / 2).claim(catalog, "ada", "shop").await.unwrap();
+    let mut label = crate::fixture::named("shop");
+    label.started_unix_milliseconds = Some(1);
+    let upload = catalog.begin(&user("ada"), &label, None).await.unwrap();
+    assert_eq!(sequel.send(catalog, upload).await.unwrap().label.name, "shop");
+}

@@ -181,6 +181,8 @@ impl Recorder<'_> {
         self.world.uploader.stamp = Some(Stamp::Lasting(self.saved));
         self.start = self.checkpoints.begin_again(&mut self.machine, &mut self.world.uploader);
         self.schedule.taken(self.saved, self.checkpoints.count());
+        // A recording can be saved only once its guest has moved.
+        self.world.calls.traffic.rouse();
         Ok(())
     }
 }

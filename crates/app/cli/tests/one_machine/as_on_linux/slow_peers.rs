@@ -4,7 +4,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use contrail_testkit::open_bug;
@@ -160,17 +160,18 @@ fn a_client_that_pauses_beside_idle_connections_gets_every_byte() {
     check(source, peers, &["idle", WHOLE]);
 }
 
+const BESIDE_AN_IDLE_CLIENT: &str = r#"static void run(void) {
+    report(read(next_client(), block, 3));
+    signal(SIGALRM, do_nothing);
+    ualarm(100000, 100000);
+    poll(NULL, 0, -1);
+    ualarm(0, 0);
+    int client = next_client();
+    for (int i = 0; i < 32; i++) write(client, block, 1 << 20);
+}"#;
+
 #[test]
 fn a_client_that_pauses_beside_one_whose_message_needed_no_reply_gets_every_byte() {
-    let source = r#"static void run(void) {
-        report(read(next_client(), block, 3));
-        signal(SIGALRM, do_nothing);
-        ualarm(100000, 100000);
-        poll(NULL, 0, -1);
-        ualarm(0, 0);
-        int client = next_client();
-        for (int i = 0; i < 32; i++) write(client, block, 1 << 20);
-    }"#;
     let peers = |service: &mut Service| {
         let _idle = service.client(b"ACK");
         service.hear(1);
@@ -178,7 +179,21 @@ fn a_client_that_pauses_beside_one_whose_message_needed_no_reply_gets_every_byte
         thread::sleep(PAUSE);
         service.read_to_end(&client);
     };
-    check(source, peers, &["3", WHOLE]);
+    check(BESIDE_AN_IDLE_CLIENT, peers, &["3", WHOLE]);
+}
+
+#[test]
+fn a_client_that_pauses_beside_an_idle_one_gets_every_byte_from_a_loop_with_a_timeout() {
+    let program = Program::build(&BESIDE_AN_IDLE_CLIENT.replace("-1", "1000"));
+    let service = program.recorded();
+    let (_idle, client) = (service.client(b"ACK"), service.client(b""));
+    let began = Instant::now();
+    let mut error = None;
+    while error.is_none() && began.elapsed() < PATIENCE {
+        thread::sleep(PAUSE / 8);
+        error = client.take_error().unwrap();
+    }
+    open_bug("AI4", "it was reset", || assert!(error.is_none(), "it was reset"));
 }
 
 #[test]

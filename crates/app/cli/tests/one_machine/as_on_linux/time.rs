@@ -189,3 +189,27 @@ fn a_step_of_the_hosts_clock_does_not_end_the_next_sleep() {
     service.hear(1);
     assert_eq!(service.seen, ["1 1"]);
 }
+
+#[test]
+fn an_idle_service_whose_clock_is_set_far_back_ends_one_recording_and_saves_the_next() {
+    const SETTABLE_CLOCK: &str = r#"#include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME && !access("back", F_OK)) time->tv_sec -= 86400;
+            return result;
+        }"#;
+    let program = Program::build(r#"static void run(void) { say("ready"); pause(); }"#);
+    let mut service = program.recorded_with(SETTABLE_CLOCK);
+    service.hear(1);
+    program.folder.write("back", "");
+    service.await_message("RECORDING AGAIN");
+    let (has, began) = (|path| program.folder.path(path).exists(), std::time::Instant::now());
+    while !has("rec/part-2/manifest") || has("rec/.contrail-lock") {
+        assert!(began.elapsed() < super::PATIENCE, "one is not saved, or the other not ended");
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    assert_eq!(service.stop(), Some(0));
+    program.folder.ok("contrail replay rec && contrail replay rec/part-2");
+}
