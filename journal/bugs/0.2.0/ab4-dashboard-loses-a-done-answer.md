@@ -9,11 +9,10 @@
 **Fix.** The write that ends a query with an answer on demand pins its length against later saves, until the query expires. Backups have those pins. Whoever may read a claim that had the query's length may still read the query.
 The errors now say that the recording may have expired.
 
-**Second fix.** A stored answer could still not be repaired once its length had gone. It now pins its length too. But a dashboard that asks every 3 s would keep 20,000 lengths of up to 40 MiB.
-So such a pin gives way once 65% of the store is used, before any graph does, and beyond 20,000 lengths of one run.
+**Second attempt, undone.** A stored answer cannot be repaired once its length has gone. The catalog now has a pin for that, which gives way once 65% of the store is used.
+But the node wrote it for every answer, and so added a key to each quick query's commit. It writes none for now. It should write one only for a length that is fresh.
+Queries that 0.2.0 has finished have no pin either.
 
-**What is left.** In so full a store P18 and P86 cannot both hold, since a reader could otherwise fill it. Queries that 0.2.0 has finished have no pin, and a flow pins only its own run.
+**Cost.** One key, and at most one fresh length, for each saved answer on demand.
 
-**Cost.** One key, and at most one fresh length, for each saved answer.
-
-**Tests.** `each_answer_pins_its_fresh_length_until_its_query_is_forgotten` (which began as `only_an_answer_on_demand_pins_...`), `a_fresh_length_stays_for_the_repair_of_its_answer_while_the_store_has_room`, `a_runs_readers_outlast_its_lengths_and_the_owner_of_a_copy_is_none_of_them`.
+**Tests.** `only_an_answer_on_demand_pins_its_fresh_length_and_until_its_query_is_forgotten`, `a_runs_readers_outlast_its_lengths_and_the_owner_of_a_copy_is_none_of_them`.

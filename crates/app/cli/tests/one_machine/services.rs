@@ -446,7 +446,7 @@ fn a_service_is_recorded_again_once_its_disk_has_room() {
         let client = recorder.client.as_mut().unwrap();
         client.write_all(b"once more").and_then(|()| client.read_exact(&mut [0; 9])).unwrap();
         recorder.signal(Signal::TERM);
-        assert_ne!(recorder.status(), Some(0));
+        assert!(matches!(recorder.status(), Some(1 | LEFT_IN_SPOOL)));
         folder.ok(&format!("contrail replay {place}"));
         let pattern = place.replace("/part-2", "*");
         let search = format!("contrail events './{pattern}' --outputs --contains 'once more'");

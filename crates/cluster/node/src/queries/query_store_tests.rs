@@ -178,20 +178,20 @@ async fn the_widest_flow_is_saved_only_with_its_growing_lengths_and_pins_them_un
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_answer_pins_its_fresh_length_until_its_query_is_forgotten() {
+async fn only_an_answer_on_demand_pins_its_fresh_length_and_until_its_query_is_forgotten() {
     let bench = Bench::start().await;
     let prefix = contrail_catalog::Catalog::fresh_pin_key(RECORDING, "");
     let pins = async || bench.etcd.list(&prefix).await.unwrap().len();
     bench.finish(&bench.create("stored").await.unwrap()).await;
-    assert_eq!(pins().await, 1);
+    assert_eq!(pins().await, 0);
 
     let (query_store, ownership) = (&bench.query_store, bench.create("large").await.unwrap());
     let summary = AnswerSummary { rows: 0.into(), bytes: 0.into(), sha256: None, on_demand: true };
     let record = ownership.record.ended(Outcome::Answered(summary), None).unwrap();
     query_store.finish(&ownership, &record, None, ownership.revision()).await.unwrap();
-    assert_eq!(pins().await, 2);
-    query_store.forget(&[query_store.read(ownership.id).await.unwrap()]).await.unwrap();
     assert_eq!(pins().await, 1);
+    query_store.forget(&[query_store.read(ownership.id).await.unwrap()]).await.unwrap();
+    assert_eq!(pins().await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

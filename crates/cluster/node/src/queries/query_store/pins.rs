@@ -85,12 +85,10 @@ pub(super) fn unpin(id: QueryId, pinned: &[RecordingId]) -> Vec<TxnOp> {
     changes
 }
 
-/// For a query that ends. Its answer may have to be computed again, so a fresh length stays until the query expires.
-pub(super) fn pin_if_answered(id: QueryId, record: &Record) -> Option<TxnOp> {
-    Some(match record.state.told_answer()?.on_demand {
-        true => TxnOp::put(Catalog::fresh_pin_key(record.recording(), id), "", None),
-        false => Catalog::pin_for_repair(record.recording(), id),
-    })
+/// For a query that ends. An answer on demand is lost with its recording, so a fresh length stays until the query expires.
+pub(super) fn pin_if_on_demand(id: QueryId, record: &Record) -> Option<TxnOp> {
+    record.state.told_answer().filter(|answer| answer.on_demand)?;
+    Some(TxnOp::put(Catalog::fresh_pin_key(record.recording(), id), "", None))
 }
 
 pub(super) fn pinned_by(record: &Record) -> Vec<RecordingId> {
