@@ -16,4 +16,4 @@
 `passes_over_huge_events_give_up_before_they_pass_the_memory` demanded the refusal under 400 MiB, which was this bug. It now demands it there of events of 6 MiB, and still bounds the peak of the old case.
 
 With this and the other changes of its commit, the 300 seeds of `every_promise_holds_in_a_storm_while_queries_scout` broke no promise, but had 10 races won by summaries, where it wants over 10.
-It now runs those seeds and 200 more, and wants as many races, and as many answers by scouts for each seed.
+It now runs those seeds and 200 more, and wants as many races and answers by scouts for each seed, which a second reader asked for. It has 21 races, and wants over 17.

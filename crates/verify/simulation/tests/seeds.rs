@@ -63,7 +63,7 @@ fn every_promise_holds_in_a_storm_while_queries_scout() {
     let (tally, broken) = run_seeds(0..500, scouted_storm);
     assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- scouted-storm --seed SEED");
     for reached in ["dense flows answered by summaries", "races won by summaries"] {
-        assert!(tally.count(reached) > 10, "too few of: {reached}\n{tally}");
+        assert!(tally.count(reached) > 17, "too few of: {reached}\n{tally}");
     }
     assert!(tally.count("queries answered by scouts") > 500, "{tally}");
 }

@@ -185,12 +185,12 @@ fn passes_over_huge_events_give_up_before_they_pass_the_memory() {
 fn more_memory_turns_no_answer_into_a_refusal() {
     let folder = echoed(4, 4 << 20);
     folder.write("q.json", "{}");
-    let [less, more] = [500, 1000].map(|limit| {
+    let [least, less, more] = [400, 500, 1000].map(|limit| {
         let query = format!("contrail query rec --spec q.json --jobs 1 --memory {limit}MiB");
         folder.ok(&format!("{query} > rows && wc -l < rows && cksum < rows && rm rows"))
     });
     assert!(less.starts_with(&format!("{}\n", 16 << 20)), "{less}");
-    assert_eq!(less, more);
+    assert_eq!([&least, &more], [&less; 2]);
 }
 
 #[test]
