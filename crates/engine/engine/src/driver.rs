@@ -363,12 +363,21 @@ impl Driver {
     }
 
     fn retire(&self, executor: Executor) {
-        let (bytes, retiring_bytes) =
-            (executor.usage().resident_bytes, self.retiring_bytes.clone());
-        retiring_bytes.send_modify(|sum| *sum += bytes);
+        let bytes = executor.usage().resident_bytes;
         executor.kill();
+        self.withhold_memory(bytes, async move { drop(executor.exit().await) });
+    }
+
+    /// Keeps a dying executor's memory from new tasks until its `exit`.
+    pub(crate) fn withhold_memory(
+        &self,
+        bytes: u64,
+        exit: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let retiring_bytes = self.retiring_bytes.clone();
+        retiring_bytes.send_modify(|sum| *sum += bytes);
         let exit = async move {
-            _ = timeout(EXIT_TIMEOUT, executor.exit()).await;
+            _ = timeout(EXIT_TIMEOUT, exit).await;
             retiring_bytes.send_modify(|sum| *sum -= bytes);
         };
         self.chores.spawn_on(exit, &self.runtime);

@@ -124,6 +124,16 @@ async fn failure_of(engine: &Engine, id: RecordingId) -> Failure {
     tokio::time::timeout(Duration::from_secs(60), ask).await.unwrap().unwrap_err()
 }
 
+/// A slow machine can only lengthen the wait that this demands.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_waits_for_the_memory_of_an_executor_that_dies_slowly_but_not_for_ever() {
+    let (id, engine) = engine_with(|channel| serve(&channel, |_, _| Some("it ran".into()))).await;
+    let began = std::time::Instant::now();
+    engine.0.withhold_memory(MEMORY_BYTES / 2, std::future::pending());
+    assert_eq!(failure_of(&engine, id).await, Failure::Recording("it ran".into()));
+    assert!(began.elapsed() >= crate::task::EXIT_TIMEOUT, "it ran after {:?}", began.elapsed());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_executor_reads_no_chunk_that_its_recording_does_not_name() {
     let executor = |channel| {
