@@ -10,6 +10,7 @@ use contrail_engine::StreamId;
 use contrail_etcd::Error;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::follower::{Ending, Follower};
 use super::ownership::Ownership;
@@ -33,11 +34,17 @@ impl Followers {
     /// Never returns. Dropping it ends the followers, whose leases then run out.
     pub(crate) async fn run(&self, node: &Arc<Node>) {
         let (mut running, mut orphaned_since) = (JoinSet::new(), HashMap::new());
+        let mut tidying = HashMap::new();
         loop {
             let place = node.roster.place_for_duties().unwrap_or(0) as u32;
             sleep(LOOK_INTERVAL_MIN.max(LOOK_INTERVAL_PER_PLACE * place)).await;
             while let Some(ended) = running.try_join_next() {
-                ended.expect("a follower does not panic");
+                if let (id, Ending::Outrun) = ended.expect("a follower does not panic") {
+                    let node = node.clone();
+                    let tidy = tokio::spawn(async move { node.streams.tidy_when_idle(id).await });
+                    tidying.insert(id, AbortOnDropHandle::new(tidy));
+                    tidying.retain(|_, task| !task.is_finished());
+                }
             }
             if is_fit_to_follow(node)
                 && let Err(error) = self.adopt(node, &mut running, &mut orphaned_since).await
@@ -59,7 +66,7 @@ impl Followers {
     async fn adopt(
         &self,
         node: &Arc<Node>,
-        running: &mut JoinSet<()>,
+        running: &mut JoinSet<(StreamId, Ending)>,
         orphaned_since: &mut HashMap<StreamId, Instant>,
     ) -> Result<(), Error> {
         let (ledger, me) = (&node.streams.ledger, &node.roster.me().view);
@@ -81,6 +88,7 @@ impl Followers {
                         sleep(PAUSE_AFTER_FAILURE).await;
                     }
                     node.followers.0.lock().unwrap().remove(&id);
+                    (id, ending)
                 });
                 break;
             }

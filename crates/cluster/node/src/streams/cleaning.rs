@@ -89,6 +89,22 @@ impl StreamRegistry {
         Ok(())
     }
 
+    /// Once the stream has no follower, calls one, which begins by looking for objects that no tip needs.
+    pub(super) async fn tidy_when_idle(&self, id: StreamId) {
+        let mut pause = PERIOD_MIN;
+        loop {
+            sleep(pause).await;
+            pause = (pause + PERIOD_MIN).min(PERIOD_MAX);
+            let Ok(seen) = self.ledger.snapshot(id).await else { continue };
+            if seen.record.value.is_none()
+                || seen.backlog.revision == 0
+                    && self.ledger.request_tidying(id, &seen).await.is_ok()
+            {
+                return;
+            }
+        }
+    }
+
     /// For a run that has been deleted. What a follower stores meanwhile goes with the catalog's next cleaning.
     pub(super) async fn remove(&self, id: StreamId) -> anyhow::Result<()> {
         self.ledger.remove(id).await?;

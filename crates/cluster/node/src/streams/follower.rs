@@ -39,6 +39,8 @@ const MISREAD_REMEMBERED: Duration = Duration::from_secs(1800);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Ending {
+    /// Another has published first, and may not know of all that this one has stored.
+    Outrun,
     /// The stream needs no follower, has another, or must be begun again.
     Left,
     /// Another node may do better.
@@ -84,6 +86,7 @@ impl<'a> Follower<'a> {
                         misread_at = Some(Instant::now());
                     }
                     Err(halt) => return follower.halt(halt).await,
+                    Ok(()) if follower.is_outrun().await? => return Ok(Ending::Outrun),
                     Ok(()) => break,
                 }
             }
@@ -117,6 +120,12 @@ impl<'a> Follower<'a> {
                 return Ok(());
             }
         }
+    }
+
+    async fn is_outrun(&self) -> anyhow::Result<bool> {
+        let seen = self.node.streams.ledger.record(self.id).await?;
+        let is_same_graph = seen.value.is_some_and(|it| it.generation == self.record.generation);
+        Ok(is_same_graph && seen.revision != self.revision)
     }
 
     /// `None` if there is nothing to follow.
