@@ -142,8 +142,9 @@ async fn a_node_that_sees_a_loss_without_the_store_believes_no_other_node_and_st
     verdict(witness).await.unwrap();
     verdict(&other).await.unwrap();
     let backup = fixture.back_up().await;
-    Sample::new(1).upload(witness).await.unwrap();
+    // In this order, since a mark may start a comparison with the store in the background.
     fixture.store.is_unlistable.store(true, Ordering::Relaxed);
+    witness.leave_mark().await.unwrap();
     fixture.restore(backup).await;
     let _running = run(&other);
     for _ in 0..2 {
