@@ -1,4 +1,4 @@
-# W4. A query with a written time can repeat a key (open)
+# W4. A query with a written time could repeat a key
 
 **Found by** the tester of the clients. It had been taken for mended, until its script was run again.
 
@@ -6,6 +6,6 @@
 
 **Cause.** To put numbers in place of such times, the query went through a JSON value, which keeps the last of equal keys.
 
-**Open.** A check for repeated keys before that step was written, too late to be built and tested.
+**Fix.** The numbers are put into the query's own text, so the specification's reader sees every key. A second check for repeated keys would have stated its rule twice.
 
-**Test.** None yet.
+**Test.** `a_repeated_key_is_refused_beside_a_written_time`. It calls a function that came with the fix, so it was not run against the old code.

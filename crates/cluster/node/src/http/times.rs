@@ -1,12 +1,14 @@
 //! Times in requests, which may be written as people write them.
 
+use std::{cmp::Reverse, collections::HashMap};
+
 use contrail_api::{
     ApiError, Big, ErrorCode, KnownSpan, Lifetime, Moment, SavedRecording, Spec, Token,
     times_between,
 };
 use contrail_query::{Query, Range};
 use contrail_recording::{Ending, Recording, RecordingId};
-use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::extract::malformed;
 use crate::service::{Service, unreadable};
@@ -81,33 +83,83 @@ pub(super) async fn parse_query(
         Ok(query) => return Ok(query),
         Err(refusal) => invalid(refusal),
     };
-    let mut query = serde_json::to_value(spec).map_err(invalid)?;
-    let written = Vec::from_iter(written_times(&mut query));
-    if written.is_empty() {
+    let query = serde_json::to_string(spec).map_err(invalid)?;
+    if written_times(&query).is_empty() {
         return Err(refusal);
     }
     let described = service.describe(token, recording).await?;
     let [first, last] =
         [described.first_time, described.last_time].map(|time| time.unwrap_or_default().0);
-    for (place, bound) in written {
-        let moment: Moment = serde_json::from_value(bound.take()).map_err(invalid)?;
-        let times = moment.in_run(Range { first, last }).map_err(invalid)?;
-        *bound = if place == 0 { times.first } else { times.last }.into();
-    }
-    Spec::parse_text(&query.to_string()).map_err(invalid)
+    parse_in_run(&query, Range { first, last })
 }
 
-/// Each end of a term's `time` that is text and not a number, with its place in its pair.
-fn written_times(query: &mut Value) -> impl Iterator<Item = (usize, &mut Value)> {
-    let is_written = |text: &str| !text.bytes().all(|byte| byte.is_ascii_digit());
-    let selectors = query.as_object_mut().into_iter().flat_map(|keys| keys.values_mut());
-    let terms = selectors.filter_map(Value::as_array_mut).flatten();
-    terms
-        .filter_map(|term| term.get_mut("time")?.as_array_mut())
-        .flat_map(|pair| pair.iter_mut().enumerate())
-        .filter(move |(_, bound)| bound.as_str().is_some_and(is_written))
+/// Each end of a term's `time` that is text and not a number, with its place in its pair. They are
+/// slices of `query`, the last one first.
+fn written_times(query: &str) -> Vec<(usize, &str)> {
+    fn fields(object: &str) -> HashMap<String, &RawValue> {
+        serde_json::from_str(object).unwrap_or_default()
+    }
+    fn items(array: &RawValue) -> Vec<&RawValue> {
+        serde_json::from_str(array.get()).unwrap_or_default()
+    }
+    let is_written = |text: String| !text.bytes().all(|byte| byte.is_ascii_digit());
+    let terms = fields(query).into_values().flat_map(items);
+    let mut written: Vec<_> = terms
+        .filter_map(|term| fields(term.get()).remove("time"))
+        .flat_map(|pair| items(pair).into_iter().map(RawValue::get).enumerate())
+        .filter(|(_, bound)| serde_json::from_str(bound).is_ok_and(is_written))
+        .collect();
+    written.sort_by_key(|(_, bound)| Reverse(bound.as_ptr()));
+    written
+}
+
+/// Puts numbers in place of the written times. It edits the text, since a JSON value would hide a
+/// repeated key from the specification's reader.
+fn parse_in_run(query: &str, run: Range) -> Result<Query, ApiError> {
+    let (mut pieces, mut rest) = (Vec::new(), query);
+    for (place, bound) in written_times(query) {
+        let moment: Moment =
+            serde_json::from_str(bound).and_then(serde_json::from_value).map_err(invalid)?;
+        let times = moment.in_run(run).map_err(invalid)?;
+        let time = if place == 0 { times.first } else { times.last };
+        let start = bound.as_ptr().addr() - query.as_ptr().addr();
+        pieces.push(format!("{time}{}", &rest[start + bound.len()..]));
+        rest = &rest[..start];
+    }
+    pieces.push(rest.into());
+    Spec::parse_text(&String::from_iter(pieces.into_iter().rev())).map_err(invalid)
 }
 
 fn invalid(error: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::InvalidQuery, format!("the query: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(query: &str) -> Result<Query, ApiError> {
+        let time = r#""time": ["00:00:08", "00:00:09"]"#;
+        parse_in_run(&query.replace("TIME", time), Range { first: 0, last: 60_000_000_000 })
+    }
+
+    #[test]
+    fn written_times_become_numbers_in_every_term() {
+        let query = r#"{"sources": [{TIME}], "sinks": [{"events": ["1", 2], TIME}, {TIME}]}"#;
+        let plain = query.replace("TIME", r#""time": [8000000000, 9999999999]"#);
+        assert_eq!(parse(query).unwrap(), Spec::parse_text(&plain).unwrap());
+    }
+
+    #[test]
+    fn a_repeated_key_is_refused_beside_a_written_time() {
+        for query in [
+            r#"{"sinks": [{"events": [1, 1]}], "sinks": [{TIME}]}"#,
+            r#"{"sinks": [{TIME}], "sinks": [{TIME}]}"#,
+            r#"{"sinks": [{TIME, TIME}]}"#,
+            r#"{"sinks": [{"events": [1, 1], "events": [2, 2], TIME}]}"#,
+            r#"{"sinks": [{TIME}], "grain": "byte", "grain": "event"}"#,
+        ] {
+            assert_eq!(parse(query).expect_err(query).code, ErrorCode::InvalidQuery);
+        }
+    }
 }
