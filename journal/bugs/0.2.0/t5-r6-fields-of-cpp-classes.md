@@ -19,4 +19,8 @@ All are mended. A `using` declaration in a class is heeded if GCC built the gues
 **Clang,** which the kit uses, writes nothing of such a declaration. Its object files with and without one are equal byte for byte, also under `-fstandalone-debug`, `-fno-eliminate-unused-debug-types`, `-glldb` and `-g3 -gdwarf-5 -gpubnames` (19.1.7).
 So an inherited field that hides another is now refused, with both names offered (`a_using_declaration_chooses_the_field`). **Cost:** so is one of a class that has no declaration.
 
-**Open** if the hidden field is a virtual base's. To refuse that would bring back F3's error for a diamond. `a_using_declaration_brings_back_the_field_of_a_virtual_base` expects clang's half to fail.
+The same now holds if the hidden field is a virtual base's, and only one way leads to that base (`a_using_declaration_brings_back_the_field_of_a_virtual_base`).
+While that test was expected to fail, it asked clang's half for the base's field itself, which the program cannot tell. It now demands the refusal, and that each offered name finds its field.
+
+**Open** in a diamond. `Chain` and `Outlet` of `classes.cpp` differ only in the declaration, so they get one answer. To refuse both would bring back F3's error for every diamond that hides a field.
+`a_using_declaration_brings_back_the_field_at_the_top_of_a_diamond` expects clang's half to fail.

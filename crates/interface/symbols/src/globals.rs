@@ -301,16 +301,19 @@ fn field_among<'m, 'a>(
     };
     let meant = Vec::from_iter(members.iter().filter(is_meant));
     let is_redeclared = |member: &Member<'_>| member.name == written && member.is_redeclared;
-    let is_hidden = |member: &Member<'_>| {
-        // A declaration may bring a hidden field back, so both are offered. A virtual base's is hidden on purpose.
-        let may_yield =
-            |it: &Member<'_>| it.name == written && it.may_be_redeclared && !member.is_virtual();
-        is_redeclared(member)
-            || meant.iter().any(|it| !is_redeclared(it) && !may_yield(it) && it.hides(member))
-    };
     // All ways to a virtual base lead to the same fields.
     let class = |member: &Member<'_>| {
         member.bases.last().filter(|_| member.is_virtual()).map(|it| it.1.clone())
+    };
+    let is_in_diamond = |member: &Member<'_>| {
+        member.is_virtual() && meant.iter().filter(|it| class(it) == class(member)).count() > 1
+    };
+    let is_hidden = |member: &Member<'_>| {
+        // A declaration may bring a hidden field back, so both are offered. A diamond's is hidden on purpose.
+        let may_return = !is_in_diamond(member);
+        let may_yield = |it: &Member<'_>| it.name == written && it.may_be_redeclared && may_return;
+        is_redeclared(member)
+            || meant.iter().any(|it| !is_redeclared(it) && !may_yield(it) && it.hides(member))
     };
     let hidden_classes =
         Vec::from_iter(meant.iter().filter(|it| is_hidden(it)).filter_map(|it| class(it)));

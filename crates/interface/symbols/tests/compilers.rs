@@ -234,8 +234,22 @@ fn a_using_declaration_chooses_the_field() {
 
 #[test]
 fn a_using_declaration_brings_back_the_field_of_a_virtual_base() {
+    let [by_gcc, by_clang] = with_classes();
+    assert!(matches!(Global::find(&by_gcc, "unbranded.name"), Err(GlobalError::Virtual(_))));
+    let offered = vec!["Branded::Named::name".into(), "Branded::name".into()];
+    assert_eq!(
+        Global::find(&by_clang, "unbranded.name"),
+        Err(GlobalError::AmbiguousField(offered))
+    );
+    let hidden = Global::find(&by_clang, "unbranded.Branded::Named::name");
+    assert!(matches!(hidden, Err(GlobalError::Virtual(_))));
+    assert_eq!(initial_value(&by_clang, "unbranded.Branded::name").0.unwrap(), "short");
+}
+
+#[test]
+fn a_using_declaration_brings_back_the_field_at_the_top_of_a_diamond() {
     let [by_gcc, by_clang] = with_classes()
-        .map(|elf| matches!(Global::find(&elf, "unbranded.name"), Err(GlobalError::Virtual(_))));
+        .map(|elf| matches!(Global::find(&elf, "outlet.name"), Err(GlobalError::Virtual(_))));
     assert!(by_gcc);
     open_bug("F3", "it is the other", || assert!(by_clang, "it is the other"));
 }

@@ -19,12 +19,13 @@ struct Merger : Buyer, old::Buyer {} merger;
 
 struct Resale : Deal { using Buyer::rank; } resale;
 struct Unbranded : Branded { using Named::name; } unbranded;
+struct Outlet : Branded, Shop { using Named::name; } outlet;
 
 Till till;
 
 extern "C" void _start()
 {
     static void *const all[] = {&deal, &shop, &till, &chain, &agent, &merger, &resale,
-                                &unbranded};
+                                &unbranded, &outlet};
     __asm__ volatile("ecall" : : "r"(all) : "memory");
 }
