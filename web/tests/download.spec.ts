@@ -49,13 +49,11 @@ for (const [grain, withEvents] of [
       await run(PROGRAM, "query", echo, "--spec", spec, "--out", out, "--jobs=2", ...options);
       const download = page.waitForEvent("download");
       await button(page, format).click();
-      const read =
-        format === "CSV"
-          ? async (path: string) => new TextDecoder().decode(await readFile(path))
-          : records;
+      const read = format === "CSV" ? (path: string) => readFile(path, "utf8") : records;
       const [found, expected] = [await read(await (await download).path()), await read(out)];
       expect(expected.length).toBeGreaterThan(200);
-      expect(found).toEqual(expected);
+      // The hostile message's text goes beyond ASCII, so the page marks a CSV table that has it.
+      expect(found).toEqual(format === "CSV" && withEvents ? `\ufeff${expected}` : expected);
     }
   });
 }
