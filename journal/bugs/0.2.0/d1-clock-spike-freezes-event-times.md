@@ -17,6 +17,7 @@ The guest's own clock does not go back.
 **Cost.** No answer crosses from the one recording to the other, as after a restart. That is why a smaller step is waited out instead.
 
 **What is left.** [The doubt now lasts 3 s](ai1-a-corrected-clock-hides-a-minute.md). While a step back of up to a minute is waited out, events have one time. `events_follow_a_short_step_back` shows that.
+A lower `LONGEST_STANDSTILL` would pass it. That was weighed, and not built: all that the service holds would lose its earlier sources for good, to mend the times of under a minute.
 
 **Tests.** `events_ignore_a_wall_clock_that_is_wrong_for_a_moment`, `events_follow_a_step_back_that_lasts`,
 `a_clock_that_goes_back_divides_a_run_between_two_recordings_with_no_gap`.

@@ -16,6 +16,7 @@ That takes a second search to the end of those channels, which is made only once
 **Values that are split in their middle** are completed from the connection's next events, unless the other side has spoken between them, or the next begins a match of its own.
 
 **Open, with no fix possible.** Request, write, request, write, write is both a reply in two parts that the second request interrupts, and a second reply in two parts. Only the protocol tells. To name both customers would join all who share a connection whose replies have a head and a body.
+To name both only where a request is followed by more writes than the one before it was weighed, and not built. It would pass the open test, but join customers wherever a long reply follows a short one, and still miss a long reply that a short one interrupts.
 
 **Cost,** not timed. Such a search decodes each block's index twice, and matches up to twice for each event. Filters have a new version, and are made again by the next search.
 

@@ -15,4 +15,4 @@
 | Storing text while an old node runs | That brings back the old writer for good, and an answer that fits only as sets would no longer be stored |
 | Refusing to run beside 0.1.0 | P286 promises that upgrade |
 
-**Test.** None yet.
+**Test.** `a_node_of_the_first_release_does_not_take_a_new_answer_for_damaged`, which is expected to fail. It puts a new index to the check of 0.1.0, and runs no old node. The link with no graph has no test, since that fault is wholly in the old program.
