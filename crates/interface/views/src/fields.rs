@@ -393,4 +393,10 @@ mod tests {
         let found = customers(&["to=ann;", "ok", "to=bob;", "ok", "ok"]);
         open_bug("K12", "it is another's", || assert!(found[1].contains("ann"), "it is another's"));
     }
+
+    #[test]
+    fn a_request_still_waits_after_one_without_the_field_is_answered() {
+        let found = customers(&["to=ann\n", "ping\n", "ok", "to=bob\n", "ok", "ok"]);
+        open_bug("AN1", "it is another's", || assert!(found[1].contains("ann"), "it is another's"));
+    }
 }
