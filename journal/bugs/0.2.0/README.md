@@ -16,7 +16,9 @@ All finders are models. The letter says which:
 | AD, AE, AF | the second fixes: of queries and followers; of the store and the ledger; of the recorder, searches and flows |
 | AG, AH, AI | the histories; the operator's tools; the recorder and the clients, all at `55e080be` |
 | AJ, AK | the third fixes: of the recorder and the catalog; of the scheduler and the nodes |
+| AL, AM, AN | the histories; the operator's tools; the core and the clients, all at `ea3d7db2` |
 | AS | nobody: the project's own tests |
 | K | nobody: the project knew these already |
 
 See also [what the fixes cost](costs.md), [the tests that they changed](changed-tests.md), and the checks of the promises [before](promises-checked.md) and [after](promises-checked-again.md) the first fixes, and [with rollbacks of etcd](promises-checked-with-rollbacks.md).
+[The last check](promises-checked-last.md) was a short one.
