@@ -15,6 +15,7 @@ impl Catalog {
         }
         self.remove_lengths(name).await?;
         self.store_notice_if_kept(name).await?;
+        self.count_in_store(name).await?;
         self.mark_change(name, |folder| folder.stage == Stage::Doomed).await?;
         self.empty_in_background(name);
         Ok(true)
@@ -22,8 +23,22 @@ impl Catalog {
 
     /// Like [`Catalog::bury`], but waits until the folder is empty, unless queries still need it.
     pub(crate) async fn sweep(&self, name: UploadId) -> Result<(), Error> {
-        if self.put_tombstone(name).await? && !self.empty(name).await? {
+        if !self.put_tombstone(name).await? {
+            return Ok(());
+        }
+        self.count_in_store(name).await?;
+        if !self.empty(name).await? {
             self.store_notice_if_kept(name).await?;
+        }
+        Ok(())
+    }
+
+    /// Some stores allow only one write a second to a name. The user's next deletion makes up for a failure.
+    async fn count_in_store(&self, name: UploadId) -> Result<(), Error> {
+        if let Some(doomed) = self.doomed(name).await?
+            && let Err(error) = self.store_tombstone_count(&doomed.value.label.owner).await
+        {
+            tracing::warn!(%error, upload = %name, "only etcd has counted a deletion");
         }
         Ok(())
     }
@@ -36,6 +51,11 @@ impl Catalog {
             return Ok(true);
         }
         let Some(doomed) = doomed else { return Ok(false) };
+        self.store_notice_if_kept(name).await?;
+        // If etcd went back meanwhile, that it knew of no query means nothing.
+        if self.doomed(name).await?.is_none() {
+            return Ok(self.reconcile(name).await?.is_none() && self.has_tombstone(name).await?);
+        }
         self.give_notice(name, &doomed.value).await?;
         if self.settle(name).await?.is_some() {
             return self.revive(name, &doomed).await.map(|()| false);

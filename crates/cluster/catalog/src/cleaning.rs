@@ -81,6 +81,7 @@ impl Catalog {
         for name in self.kept_folders().await? {
             findings.note(name, self.release_kept(name).await.map(drop));
         }
+        self.age_waiting(idle_rounds_max).await?;
         self.remove_orphaned_derived().await?;
         self.forget_old_marks().await?;
         self.forget_old_revocations().await?;

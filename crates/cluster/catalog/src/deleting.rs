@@ -2,27 +2,14 @@
 //!
 //! No query loses its recording, and no user can end another's query or hold up another's deletion. So
 //! the last claim on a recording is not removed under a query that its remover could cancel. Under any
-//! other, the claim goes at once, and its folder is *kept* for those queries alone until they have ended.
-//! The store has notice of that, so that the folder outlasts the loss of etcd until a backup is restored.
+//! other, the claim goes at once, and its folder is [kept](crate::kept) for those queries alone until they have ended.
 
-use std::time::Duration;
-
-use contrail_etcd::{Compare, KeyValue, TxnOp};
+use contrail_etcd::{Compare, KeyValue};
 use contrail_recording::RecordingId;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::state::{
-    Folder, KEPT, Seen, Stage, absent, encode, folder_key, kept_key, length_key, pins_key, present,
-    put, unix_seconds, unpinned,
-};
-use crate::{
-    ATTEMPTS_MAX, Catalog, ClaimVersion, Entry, Error, Length, UploadId, User, claim_of, layout,
-};
-
-/// How long a kept folder stays once etcd has lost it. Nothing tells whether a backup will ever come.
-const BACKUP_AWAITED_FOR: Duration = Duration::from_secs(7 * 86_400);
-/// They are entered again in one transaction, and etcd allows 128 operations.
-const LENGTHS_IN_NOTICE_MAX: usize = 120;
+use crate::state::{Folder, Seen, Stage, length_key, pins_key, present, unpinned};
+use crate::{ATTEMPTS_MAX, Catalog, ClaimVersion, Entry, Error, UploadId, User, layout};
 
 impl Catalog {
     /// Removes one claim, with all its lengths. Once this returns, no query begins on it and no rebuild
@@ -105,7 +92,7 @@ impl Catalog {
 
     /// A condition under which no query on the recording needs `folder`. If some need it now, this is
     /// an error, or `None` if the folder can be kept for them instead.
-    async fn spares_queries(
+    pub(crate) async fn spares_queries(
         &self,
         id: RecordingId,
         folder: UploadId,
@@ -127,53 +114,5 @@ impl Catalog {
             return Err(Error::InUse { recording: id, query });
         }
         Ok(pins.is_empty().then(|| unpinned(id)))
-    }
-
-    /// Only for a folder that has its tombstone.
-    pub(crate) async fn store_notice_if_kept(&self, folder: UploadId) -> Result<(), Error> {
-        let kept = self.etcd.list(KEPT).await?;
-        let own = kept.iter().filter(|kept| claim_of(kept) == Some(folder));
-        let lengths = own.take(LENGTHS_IN_NOTICE_MAX).map(|kept| Ok(Seen::decode(kept)?.value));
-        let lengths = lengths.collect::<Result<Vec<Length>, Error>>()?;
-        if !lengths.is_empty() {
-            self.store.put(&folder.kept_notice(), encode(&lengths).into()).await?;
-        }
-        Ok(())
-    }
-
-    /// For a folder that etcd does not know: until when it is to be kept, and the changes that lead
-    /// queries to it again. A backup may be older than the deletion, and so lack those keys.
-    pub(crate) async fn keep_again(&self, folder: UploadId) -> Result<(u64, Vec<TxnOp>), Error> {
-        let Some(notice) = self.read(&folder.kept_notice()).await? else {
-            return Ok((0, Vec::new()));
-        };
-        let lengths: Vec<Length> = serde_json::from_slice(&notice).unwrap_or_default();
-        let changes = lengths.iter().map(|length| put(kept_key(length.id, folder), length));
-        Ok((unix_seconds() + BACKUP_AWAITED_FOR.as_secs(), changes.collect()))
-    }
-
-    /// Gives up what a doomed folder has kept for queries. False if some query still needs it, or may again.
-    pub(crate) async fn release_kept(&self, folder: UploadId) -> Result<bool, Error> {
-        let state = self.folder(folder).await?;
-        if state.as_ref().is_some_and(|it| it.value.kept_until_unix_seconds > unix_seconds()) {
-            return Ok(false);
-        }
-        // If etcd is lost meanwhile, a rebuild keeps the folder again.
-        let unchanged = state.map_or(absent(&folder_key(folder)), |state| state.unchanged());
-        let (suffix, mut is_done) = (format!("/{folder}"), true);
-        let recording = |kept: &KeyValue| {
-            kept.key_str().ok()?.strip_prefix(KEPT)?.strip_suffix(&suffix)?.parse().ok()
-        };
-        for id in Vec::from_iter(self.etcd.list(KEPT).await?.iter().filter_map(recording)) {
-            is_done &= match self.spares_queries(id, folder, None).await {
-                Err(Error::InUse { .. }) | Ok(None) => false,
-                condition => {
-                    let release = TxnOp::delete(kept_key(id, folder), None);
-                    let conditions = condition?.into_iter().chain([unchanged.clone()]);
-                    self.change(Vec::from_iter(conditions), [release]).await?
-                }
-            };
-        }
-        Ok(is_done)
     }
 }

@@ -8,7 +8,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 
-use contrail_etcd::{Compare, CompareOp, KeyValue, TxnOp};
+use contrail_etcd::{Compare, CompareOp, KeyValue, Txn, TxnOp};
 use contrail_recording::RecordingId;
 use object_store::{ObjectStoreExt, PutPayload};
 
@@ -36,9 +36,12 @@ impl Catalog {
         format!("{FRESH_PINS}{id}/{holder}")
     }
 
-    /// The same for a holder that needs the length only if the store damages its answer.
-    pub fn pin_for_repair(id: RecordingId, holder: impl Display) -> TxnOp {
-        TxnOp::put(Catalog::fresh_pin_key(id, holder), FOR_REPAIR, None)
+    /// The same for a holder that needs the length only if the store damages its answer. It writes nothing
+    /// unless the length is a fresh one of `folder`.
+    pub fn pin_for_repair(folder: UploadId, id: RecordingId, holder: impl Display) -> TxnOp {
+        let is_lasting = [fresh_key, asked_key].map(|key| absent(&format!("{}{id}", key(folder))));
+        let pin = TxnOp::put(Catalog::fresh_pin_key(id, holder), FOR_REPAIR, None);
+        TxnOp::txn(Txn::new().when(is_lasting).or_else([pin]))
     }
 
     /// Keeps a fresh length of `folder` for longer. It does nothing to any other length.

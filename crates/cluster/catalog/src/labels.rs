@@ -210,7 +210,7 @@ impl Catalog {
             return self.condemn(name, &folder).await;
         };
         let known = &folder.value.label;
-        let text = self.read(&name.later_label(stored.version)).await?;
+        let text = self.read(&name.later_label(stored.extent.version)).await?;
         let label = text.and_then(|text| serde_json::from_slice::<Label>(&text).ok());
         if label.is_some_and(|label| label.version > known.version && label.name != known.name) {
             let label =

@@ -14,11 +14,15 @@
 //! recordings/UPLOAD/generations/START/COUNT  the last manifest that began at START
 //! recordings/UPLOAD/horizon/START            all that lies before START has expired
 //! recordings/UPLOAD/kept                     the lengths that queries have needed since its deletion
+//! recordings/UPLOAD/kept-for                 those queries
 //! labels/UPLOAD/VERSION                      its label, from the time that it is saved
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
+//! labels/UPLOAD/over-TIME                    that its recorder was gone by then
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
 //! pointers/UPLOAD/label, renewal             the number of the last of each that replaced another
 //! deleted/UPLOAD                             a tombstone, which says whether the upload had been saved
+//! tombstone-counts/USER                      how many of a user's uploads are gone
+//! waiting/UPLOAD                             a live run whose upload was refused
 //! marks/TIME-NUMBER                          what etcd must have, or else it has lost writes
 //! revocations/TOKEN.EXPIRY.TIME              a token that is revoked or signed out
 //! derived/RECORDING/...                      caches computed from a recording
@@ -45,6 +49,9 @@ pub(crate) const LABELS: &str = "labels";
 pub(crate) const DOUBT_SUFFIX: &str = ".doubted";
 pub(crate) const MARKS: &str = "marks";
 pub(crate) const REVOCATIONS: &str = "revocations";
+pub(crate) const TOMBSTONE_COUNTS: &str = "tombstone-counts";
+pub(crate) const WAITING: &str = "waiting";
+const END_PREFIX: &str = "over-";
 /// It sorts before a single dash and an ID.
 const BEFORE_ID_WITH_TAIL: &str = "--";
 /// Some stores allow only one write a second to a name.
@@ -62,6 +69,15 @@ pub(crate) fn mark(name: &str) -> Path {
 
 pub(crate) fn revocation(revocation: &Revocation) -> Path {
     format!("{REVOCATIONS}/{revocation}").into()
+}
+
+pub(crate) fn tombstone_count(user: &str) -> Path {
+    format!("{TOMBSTONE_COUNTS}/{}", blake3::hash(user.as_bytes())).into()
+}
+
+/// The time in an [`UploadId::end_notice`].
+pub(crate) fn end_in(path: &Path) -> Option<u64> {
+    path.filename()?.strip_prefix(END_PREFIX)?.parse().ok()
 }
 
 /// The folder that an object under [`FOLDERS`] or [`LABELS`] belongs to.
@@ -167,6 +183,18 @@ impl UploadId {
         format!("{FOLDERS}/{self}/kept").into()
     }
 
+    pub(crate) fn kept_for(self) -> Path {
+        format!("{FOLDERS}/{self}/kept-for").into()
+    }
+
+    pub(crate) fn end_notice(self, time: u64) -> Path {
+        format!("{LABELS}/{self}/{END_PREFIX}{time}").into()
+    }
+
+    pub(crate) fn waiting_notice(self) -> Path {
+        format!("{WAITING}/{self}").into()
+    }
+
     pub(crate) fn label(self) -> Path {
         format!("{FOLDERS}/{self}/label.json").into()
     }
@@ -202,6 +230,14 @@ impl Catalog {
             .await?
             .map(|text| serde_json::from_slice(&text).map_err(unreadable))
             .transpose()
+    }
+
+    /// Like [`Catalog::read_json`], but an unreadable object counts as none.
+    pub(crate) async fn read_if_sound<T: DeserializeOwned>(
+        &self,
+        path: &Path,
+    ) -> Result<Option<T>, Error> {
+        Ok(self.read(path).await?.and_then(|text| serde_json::from_slice(&text).ok()))
     }
 
     pub(crate) async fn size(&self, path: &Path) -> Result<Option<u64>, Error> {

@@ -1,9 +1,11 @@
 //! Runs that have begun, and of which nothing is saved yet.
 
-use crate::state::{Folder, Stage};
+use std::collections::HashSet;
+
+use crate::state::Stage;
 use crate::{Catalog, Error, Label, UploadId};
 
-/// An open upload of a live or piped run.
+/// A live or piped run whose upload is open, or is waiting to begin.
 #[derive(Clone, Debug)]
 pub struct Newcomer {
     pub upload: UploadId,
@@ -15,12 +17,16 @@ pub struct Newcomer {
 
 impl Catalog {
     pub async fn newcomers(&self) -> Result<Vec<Newcomer>, Error> {
+        // In this order, since a run waits until it has a folder.
+        let mut waiting = self.waiting_runs().await?;
         let (folders, mut newcomers) = (self.folders().await?, Vec::new());
-        for (upload, folder) in &folders {
-            let Folder { stage: Stage::Open { .. }, is_spooled: true, label, .. } = &folder.value
-            else {
-                continue;
-            };
+        let live = folders.iter().filter(|(_, it)| it.value.stage != Stage::Doomed);
+        let begun = HashSet::<UploadId>::from_iter(live.map(|(name, _)| *name));
+        waiting.retain(|run| !begun.contains(&run.value.id));
+        let open = folders.iter().filter(|(_, it)| it.value.stage.is_open() && it.value.is_spooled);
+        let open = open.map(|(name, it)| (*name, &it.value.label, it.value.over_by));
+        let waiting = waiting.iter().map(|run| (run.value.id, &run.value.label, None));
+        for (upload, label, over_by) in open.chain(waiting) {
             let own = folders.iter().filter(|(_, other)| other.value.label.owner == label.owner);
             let twins = own.filter(|(_, other)| other.value.label.started() == label.started());
             let mut saved = twins.filter_map(|(name, other)| other.value.entry(*name));
@@ -29,10 +35,10 @@ impl Catalog {
                 continue;
             }
             newcomers.push(Newcomer {
-                upload: *upload,
+                upload,
                 label: label.clone(),
                 started_unix_milliseconds: label.started(),
-                over_by: folder.value.over_by,
+                over_by,
             });
         }
         Ok(newcomers)

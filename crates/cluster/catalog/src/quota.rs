@@ -7,7 +7,7 @@
 use contrail_etcd::{Compare, CompareOp, TxnOp};
 use contrail_settings::Limits;
 
-use crate::state::{Folder, ListedFolder, Stage, additions_key, encode, tombstones_key};
+use crate::state::{Folder, ListedFolder, Stage, additions_key, encode};
 use crate::uploading::Contents;
 use crate::{Catalog, Error, Label, UploadId, User};
 
@@ -105,8 +105,7 @@ impl Catalog {
         user: &User,
         own: &[ListedFolder],
     ) -> Result<(), Error> {
-        let counter = self.etcd.get(&tombstones_key(&user.name)).await?;
-        let count = counter.map_or(0, |counter| counter.version() as u64) + own.len() as u64;
+        let count = self.count_tombstones(&user.name).await?.total() + own.len() as u64;
         let by_default = self.quota.recordings.saturating_mul(TOMBSTONES_PER_RECORDING);
         let limit = self.uploads_max.unwrap_or(by_default);
         if user.administrator || count < limit {

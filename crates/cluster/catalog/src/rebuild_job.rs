@@ -212,6 +212,7 @@ impl Catalog {
                 return Ok(());
             }
         }
+        self.rebuild_rest().await?;
         while let Err(obstacle) = last_step().await {
             if !self.save_job(job, |job| job.progress.obstacle = Some(obstacle), Vec::new()).await?
             {

@@ -60,7 +60,13 @@ impl Catalog {
         let survey = self.survey_store().await?;
         // A folder that fails here is tried again, and reported, with the rest.
         self.vacate_lost_names(&survey).await;
-        Ok(self.rebuild_folders(&survey, &survey.folders).await)
+        let findings = self.rebuild_folders(&survey, &survey.folders).await;
+        self.rebuild_rest().await.map(|()| findings)
+    }
+
+    /// What belongs to no folder. It comes after them, since dooming one counts its tombstone.
+    pub(crate) async fn rebuild_rest(&self) -> Result<(), Error> {
+        tokio::try_join!(self.restore_tombstone_counts(), self.restore_waiting()).map(drop)
     }
 
     pub(crate) async fn survey_store(&self) -> Result<Survey, Error> {
@@ -162,6 +168,8 @@ impl Catalog {
                 && let Some(folder) = self.reconcile(name).await?
             {
                 self.store_label(name, &folder.value.label).await?;
+            } else if survey.over_by(name).is_some() && folder.over_by.is_none() {
+                self.reconcile(name).await?;
             }
             has_ended = folder.recording.is_some_and(|id| folder.ends_at(id));
         } else {
@@ -226,6 +234,7 @@ impl Catalog {
         let folder = Folder {
             may_be_acknowledged: true,
             renewal: extent.renewal,
+            over_by: survey.over_by(name),
             ..Folder::new(Some(contents.id), label)
         };
         if !self.register(name, &folder, Room::default()).await? {
@@ -253,6 +262,10 @@ impl Catalog {
 impl Survey {
     fn stored_version(&self, name: UploadId) -> u64 {
         self.labels.get(&name).map_or(0, |labels| labels.extent.version)
+    }
+
+    fn over_by(&self, name: UploadId) -> Option<u64> {
+        self.labels.get(&name)?.over_by
     }
 
     /// Whether etcd has the folder, but not its deletion or its newest label.

@@ -7,7 +7,6 @@
 use crate::quota::Room;
 use crate::state::{FirstLabel, Folder, Seen, Stage};
 use crate::uploading::Contents;
-use crate::verdicts::Extent;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
 
 /// A manifest that the store has, and etcd has not.
@@ -17,7 +16,7 @@ struct Unentered {
 }
 
 impl Catalog {
-    /// The folder once etcd has its tombstone, its newest label and its newest renewal. `None` if it is doomed or unknown.
+    /// The folder once etcd has its tombstone, its end, and its newest label and renewal. `None` if it is doomed or unknown.
     pub(crate) async fn reconcile(&self, name: UploadId) -> Result<Option<Seen<Folder>>, Error> {
         for _ in 0..ATTEMPTS_MAX {
             let folder = self.folder(name).await?;
@@ -26,11 +25,16 @@ impl Catalog {
             };
             match self.settle(name).await? {
                 None => self.condemn(name, &folder).await?,
-                Some(Extent { version, .. }) if version > folder.value.label.version => {
-                    self.adopt_label(name, &folder, version).await?;
+                Some(stored) if stored.extent.version > folder.value.label.version => {
+                    self.adopt_label(name, &folder, stored.extent.version).await?;
                 }
-                Some(Extent { renewal, .. }) if renewal > folder.value.renewal => {
-                    self.change([folder.unchanged()], [folder.renewed(renewal)]).await?;
+                Some(stored) if stored.extent.renewal > folder.value.renewal => {
+                    self.change([folder.unchanged()], [folder.renewed(stored.extent.renewal)])
+                        .await?;
+                }
+                Some(stored) if stored.over_by.is_some() && folder.value.over_by.is_none() => {
+                    let ended = Folder { over_by: stored.over_by, ..folder.value.clone() };
+                    self.change([folder.unchanged()], [folder.replace(&ended)]).await?;
                 }
                 Some(_) => return Ok(Some(folder)),
             }
@@ -103,18 +107,17 @@ impl Catalog {
         // A recording is worth more than its label.
         let FirstLabel { label, is_spooled } =
             label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
-        let (kept_until_unix_seconds, changes) = self.keep_again(name).await?;
         let folder = Folder {
             may_be_acknowledged: !self.manifests_in(name).await?.is_empty(),
-            kept_until_unix_seconds,
             is_spooled,
             ..Folder::new(None, label)
         };
-        self.register(name, &folder, Room { changes, ..Room::default() }).await.map(drop)
+        self.register(name, &folder, Room::default()).await.map(drop)
     }
 
     /// Catches up with a deletion that only the store remembers.
     pub(crate) async fn condemn(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
+        let Some(folder) = self.keep_again(name, folder).await? else { return Ok(()) };
         self.change([folder.unchanged()], folder.doom(name)).await.map(drop)
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use contrail_machine::InstructionCount;
 use contrail_settings::Limits;
-use object_store::PutPayload;
+use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -107,12 +107,16 @@ impl Catalog {
     /// silent run may be serving. The caller has checked whose upload it is.
     pub async fn note_end(&self, upload: UploadId, time: u64) -> Result<(), Error> {
         for _ in 0..ATTEMPTS_MAX {
-            let folder = self.folder(upload).await?.filter(|it| it.value.over_by.is_none());
-            let Some(folder) = folder else { break };
+            let folder = self.folder(upload).await?.ok_or(Error::UnknownUpload(upload))?;
+            if let Some(time) = folder.value.over_by {
+                // The sender removes its spool next, so nobody would say it again.
+                self.store.put(&upload.end_notice(time), PutPayload::new()).await?;
+                return self.mark_change(upload, |folder| folder.over_by.is_some()).await;
+            }
             let ended = Folder { over_by: Some(time), ..folder.value.clone() };
             self.change([folder.unchanged()], [folder.replace(&ended)]).await?;
         }
-        Ok(())
+        Err(Error::Contended)
     }
 
     /// Begins a claim's age again. It always writes, so that an expiry that is under way fails.

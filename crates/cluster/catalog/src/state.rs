@@ -36,6 +36,10 @@ const PINS: &str = "/contrail/catalog/pins/";
 pub(crate) const KEPT: &str = "/contrail/catalog/kept/";
 /// `USER`: nothing. The key's version counts the user's folders that were doomed.
 const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
+/// `USER`: how many more of those there were, which etcd has lost.
+pub(crate) const LOST_TOMBSTONES: &str = "/contrail/catalog/lost-tombstones/";
+/// `HASH/UPLOAD`: a run that is [waiting](crate::waiting), under the hash of its user's name.
+pub(crate) const WAITING: &str = "/contrail/catalog/waiting/";
 /// `USER`: nothing. The key's version counts the changes that added to the user's recordings or labels.
 const ADDITIONS: &str = "/contrail/catalog/additions/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.

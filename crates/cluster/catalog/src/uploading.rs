@@ -19,6 +19,7 @@ use crate::state::{FirstLabel, Folder, Seen, Stage, encode, length_key, put, uni
 use crate::tails::Relation;
 use crate::turns::{Turn, USUAL_MANIFEST_BYTES_MAX};
 use crate::upload_keys::Keyed;
+use crate::waiting::WaitingRun;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId, layout};
 
 const OPEN_UPLOADS_PER_USER_MAX: usize = 256;
@@ -82,13 +83,6 @@ impl Catalog {
         recording: Option<RecordingId>,
         key: Option<&str>,
     ) -> Result<UploadId, Error> {
-        let upload = match key {
-            None => UploadId::random(),
-            Some(key) => match self.upload_of_key(key, user).await? {
-                Keyed::Begun(upload) => return Ok(upload),
-                Keyed::Free(upload) => upload,
-            },
-        };
         let now = unix_milliseconds();
         // A recorder whose clock is ahead must not keep the name from the runs after it.
         let started = change.started_unix_milliseconds.map_or(now, |started| started.min(now));
@@ -99,6 +93,36 @@ impl Catalog {
             ..Label::default()
         };
         let label = change.apply(&blank)?;
+        // Only a spool knows when its run began.
+        let is_spooled = change.started_unix_milliseconds.is_some();
+        let folder = Folder { is_spooled, ..Folder::new(recording, label) };
+        let run = is_spooled.then(|| WaitingRun::new(&folder.label, key));
+        let upload = match key {
+            None => UploadId::random(),
+            Some(key) => match self.upload_of_key(key, user).await? {
+                Keyed::Begun(upload) => {
+                    if let Some(run) = &run {
+                        self.forget_waiting(run).await?;
+                    }
+                    return Ok(upload);
+                }
+                Keyed::Free(upload) => upload,
+            },
+        };
+        let begin = self.open_folder(user, upload, &folder);
+        match &run {
+            Some(run) => self.begin_or_wait(run, begin).await,
+            None => begin.await,
+        }
+    }
+
+    async fn open_folder(
+        &self,
+        user: &User,
+        upload: UploadId,
+        folder: &Folder,
+    ) -> Result<UploadId, Error> {
+        let &Folder { recording, ref label, is_spooled, .. } = folder;
         self.check_durability().await?;
         if let Some(id) = recording
             && let Some(entry) = self.claim_of(id, &user.name, Some(&label.name)).await?
@@ -111,11 +135,8 @@ impl Catalog {
         if recording.is_none() {
             self.store.put(&layout::write_probe(), PutPayload::new()).await?;
         }
-        // Only a spool knows when its run began.
-        let is_spooled = change.started_unix_milliseconds.is_some();
-        let folder = Folder { is_spooled, ..Folder::new(recording, label) };
         for _ in 0..BEGIN_ATTEMPTS_MAX {
-            if let Some((upload, label)) = self.resume_or_register(user, upload, &folder).await? {
+            if let Some((upload, label)) = self.resume_or_register(user, upload, folder).await? {
                 // So that a rebuild gives the folder back to its owner, however little it has by then.
                 self.store
                     .put(&upload.label(), encode(&FirstLabel { label, is_spooled }).into())
@@ -599,7 +620,9 @@ impl Catalog {
     pub(crate) async fn check_writable(&self, name: UploadId) -> Result<(), Error> {
         self.check_durability().await?;
         if self.has_tombstone(name).await? {
-            if let Some(folder) = self.folder(name).await? {
+            if let Some(folder) =
+                self.folder(name).await?.filter(|it| it.value.stage != Stage::Doomed)
+            {
                 self.condemn(name, &folder).await?;
             }
             return Err(Error::UnknownUpload(name));

@@ -41,6 +41,8 @@ pub(crate) struct Extent {
 #[derive(Debug, Default)]
 pub(crate) struct StoredLabels {
     pub(crate) extent: Extent,
+    /// See [`Catalog::note_end`].
+    pub(crate) over_by: Option<u64>,
     votes: BTreeSet<Vote>,
 }
 
@@ -87,12 +89,12 @@ impl Catalog {
     /// tombstone by then. Otherwise no notice, however late, can undo what was stored before this call.
     ///
     /// This is the only place that writes a tombstone.
-    pub(crate) async fn settle(&self, name: UploadId) -> Result<Option<Extent>, Error> {
+    pub(crate) async fn settle(&self, name: UploadId) -> Result<Option<StoredLabels>, Error> {
         let stored = self.stored_labels(name).await?;
         // A look for the tombstone follows every listing, since votes go once it is there.
         let mut notices = stored.votes.iter().filter(|vote| vote.round == NOTICE_ROUND);
         while !self.has_tombstone(name).await? {
-            let Some(vote) = notices.next() else { return Ok(Some(stored.extent)) };
+            let Some(vote) = notices.next() else { return Ok(Some(stored)) };
             if self.verdict(name, vote.notice).await? == Verdict::Doomed {
                 let epitaph = if vote.notice.version > 0 { CLAIM_EPITAPH } else { "" };
                 self.store.put(&name.tombstone(), epitaph.into()).await?;
@@ -179,6 +181,7 @@ impl StoredLabels {
         let number = |series: Series| series.number_in(path).unwrap_or(0);
         self.extent.version = self.extent.version.max(number(Series::Labels));
         self.extent.renewal = self.extent.renewal.max(number(Series::Renewals));
+        self.over_by = self.over_by.or(layout::end_in(path));
         self.votes.extend(path.filename().and_then(Vote::parse));
     }
 }

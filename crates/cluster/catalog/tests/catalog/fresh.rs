@@ -129,7 +129,7 @@ async fn stays_for_repair_at(percent: u64) -> bool {
     for length in [&seen, &answered] {
         catalog.note_interest(service.upload, length.id).await.unwrap();
     }
-    let pin = Catalog::pin_for_repair(answered.id, "query");
+    let pin = Catalog::pin_for_repair(service.upload, answered.id, "query");
     fixture.etcd.txn(Txn::new().and_then([pin])).await.unwrap();
     serve(&mut service, 1).await;
     catalog.clean(u32::MAX).await.unwrap();

@@ -10,6 +10,7 @@ mod growing;
 mod held_up;
 mod hesitant;
 mod identity;
+mod kept;
 mod large_manifests;
 mod lone_etcd;
 mod memory;
@@ -23,6 +24,7 @@ mod service;
 mod space;
 mod tails;
 mod trust;
+mod waiting;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

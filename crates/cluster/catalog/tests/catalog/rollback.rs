@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use contrail_catalog::{Catalog, ClaimVersion, Error};
+use contrail_catalog::{Catalog, ClaimVersion, Error, LabelChange};
 use object_store::ObjectStoreExt;
 
 use crate::fixture::{Commands, Fixture, Sample, hold, named, user};
@@ -259,5 +259,47 @@ async fn two_steps_of_the_retentions_clock_at_once_both_succeed() {
     let other = Catalog::new(etcd.clone(), store.clone(), contrail_settings::Durability::Vouched);
     for _ in 0..20 {
         tokio::join!(expire(catalog), expire(&other));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_is_over_stays_so() {
+    let fixture = Fixture::with_one_member().await;
+    let catalog = &fixture.catalog;
+    let live = LabelChange { started_unix_milliseconds: Some(1), ..named("shop") };
+    let unsaved = catalog.begin(&user("ada"), &live, None).await.unwrap();
+    let saved = Sample::lengths(0, 1)[0].begin_run(catalog).await;
+    let (backup, marks) = (fixture.back_up().await, "/contrail/catalog/marks/");
+    for upload in [unsaved, saved] {
+        let before = fixture.etcd.list(marks).await.unwrap().len();
+        catalog.note_end(upload, 7).await.unwrap();
+        assert!(fixture.etcd.list(marks).await.unwrap().len() > before, "it has left no mark");
+    }
+    for backup in [backup, Vec::new()] {
+        fixture.restore(backup).await;
+        catalog.rebuild().await.unwrap();
+        assert_eq!(catalog.entry(saved).await.unwrap().unwrap().over_by, Some(7));
+        assert_eq!(catalog.newcomers().await.unwrap()[0].over_by, Some(7));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_gives_a_user_no_further_uploads() {
+    let (mut fixture, sample) = (Fixture::with_one_member().await, Sample::new(1));
+    for known_uploads in 0..3 {
+        fixture.reset().await;
+        let catalog = &fixture.catalog.clone().with_uploads_max(Some(4));
+        let mut backups = vec![Vec::new()];
+        for upload in 1..=4 {
+            sample.upload(catalog).await.unwrap();
+            backups.push(fixture.back_up().await);
+            catalog.delete_named(sample.id, None, &user("ada")).await.unwrap();
+            while !fixture.etcd.list("/contrail/catalog/uploads/").await.unwrap().is_empty() {}
+            if upload == 3 {
+                fixture.restore(backups.swap_remove(known_uploads)).await;
+                catalog.clean(0).await.unwrap();
+            }
+        }
+        assert!(matches!(sample.upload(catalog).await, Err(Error::TooManyTombstones { .. })));
     }
 }

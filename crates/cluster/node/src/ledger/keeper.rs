@@ -35,7 +35,7 @@ const FOLDER: &str = "ledger";
 /// `ROUND`: a [`Receipt`]. Backups have these keys.
 const RECEIPTS: &str = "/contrail/ledger/";
 /// Exists while etcd takes entries. No backup has it, so an etcd that was emptied lacks it.
-const OPEN_KEY: &str = "/contrail/catalog/ledger-open";
+const OPEN_KEY: &str = contrail_catalog::LEDGER_OPEN_KEY;
 /// Its value until etcd has been given the store's rounds.
 const BEHIND: &str = "behind";
 /// A random number, by which the node that opens etcd sees that it was not emptied meanwhile.

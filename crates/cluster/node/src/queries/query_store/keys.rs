@@ -30,7 +30,7 @@ use contrail_recording::RecordingId;
 use crate::queries::record::{Job, Record};
 use crate::stored::decode;
 
-pub(super) const QUERIES: &str = "/contrail/queries/";
+pub(super) const QUERIES: &str = contrail_catalog::QUERIES_PREFIX;
 pub(super) const RUNNING: &str = "/contrail/running/";
 pub(super) const OWNERS: &str = "/contrail/owners/";
 pub(super) const ENDED: &str = "/contrail/ended/";

@@ -588,7 +588,7 @@ pub(super) fn create_done(
         TxnOp::put(key(ended_prefix(record), id), record.user.as_str(), None),
     ];
     changes.extend(stored.into_iter().flat_map(|stored| put_answer(id, record, stored)));
-    changes.extend(pins::pin_if_on_demand(id, record));
+    changes.extend(pins::pin_for_answer(id, record));
     let txn = Txn::new().when(conditions).and_then(changes);
     Change { txn, contested_key: idempotency_key.into(), bytes }
 }
@@ -625,7 +625,7 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
         }
         Job::Query(_) => {
             changes.extend(debts::settle(id, record));
-            changes.extend(pins::pin_if_on_demand(id, record));
+            changes.extend(pins::pin_for_answer(id, record));
             if record.state.needs_no_parts() {
                 changes.push(TxnOp::put(key(LEFTOVERS, id), "", None));
                 changes.push(TxnOp::delete(key(&answer_sizes_prefix(&record.user), id), None));

@@ -85,10 +85,14 @@ pub(super) fn unpin(id: QueryId, pinned: &[RecordingId]) -> Vec<TxnOp> {
     changes
 }
 
-/// For a query that ends. An answer on demand is lost with its recording, so a fresh length stays until the query expires.
-pub(super) fn pin_if_on_demand(id: QueryId, record: &Record) -> Option<TxnOp> {
-    record.state.told_answer().filter(|answer| answer.on_demand)?;
-    Some(TxnOp::put(Catalog::fresh_pin_key(record.recording(), id), "", None))
+/// For a query that ends. An answer on demand is lost with its recording, and a stored one can no longer be
+/// repaired. So a fresh length stays until the query expires.
+pub(super) fn pin_for_answer(id: QueryId, record: &Record) -> Option<TxnOp> {
+    if record.state.told_answer()?.on_demand {
+        return Some(TxnOp::put(Catalog::fresh_pin_key(record.recording(), id), "", None));
+    }
+    let claim = record.granted_by.or(record.claims.first().copied())?;
+    Some(Catalog::pin_for_repair(claim, record.recording(), id))
 }
 
 pub(super) fn pinned_by(record: &Record) -> Vec<RecordingId> {
