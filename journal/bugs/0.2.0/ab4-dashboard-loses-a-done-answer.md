@@ -9,10 +9,10 @@
 **Fix.** The write that ends a query with an answer on demand pins its length against later saves, until the query expires. Backups have those pins. Whoever may read a claim that had the query's length may still read the query.
 The errors now say that the recording may have expired.
 
-**Second attempt, undone.** A stored answer cannot be repaired once its length has gone. The catalog now has a pin for that, which gives way once 65% of the store is used.
-But the node wrote it for every answer, and so added a key to each quick query's commit. It writes none for now. It should write one only for a length that is fresh.
-Queries that 0.2.0 has finished have no pin either.
+**Second fix.** A stored answer cannot be repaired once its length has gone. The catalog now has a pin for that, which gives way once 65% of the store is used.
+At first the node wrote it for every answer, and so added a key to each quick query's commit. Now a nested transaction writes it only for a length that is fresh (`a_stored_answer_pins_its_length_only_if_that_is_fresh`).
+Queries that 0.2.0 has finished have no pin.
 
 **Cost.** One key, and at most one fresh length, for each saved answer on demand.
 
-**Tests.** `only_an_answer_on_demand_pins_its_fresh_length_and_until_its_query_is_forgotten`, `a_runs_readers_outlast_its_lengths_and_the_owner_of_a_copy_is_none_of_them`.
+**Tests.** `an_answer_on_demand_pins_its_fresh_length_until_its_query_is_forgotten`, `a_runs_readers_outlast_its_lengths_and_the_owner_of_a_copy_is_none_of_them`.
