@@ -119,6 +119,12 @@ impl Mender<'_> {
         self.allow_the_nodes("read,write,delete")
     }
 
+    /// Has Ceph look for each listed object, and drop the entries of those that do not exist. That
+    /// changes only the index, whereas a delete could strike an object that has just been written again.
+    pub(super) fn unlist_lost_objects(&self) -> Result<()> {
+        self.admin(&["bucket", "check", "--bucket", BUCKET, "--check-objects", "--fix"]).map(drop)
+    }
+
     /// A gateway enters an object in the index whenever its tags are set.
     fn enter(&self, names: &[&str], credentials: &Credentials) -> Result<()> {
         let config = &self.0.config;

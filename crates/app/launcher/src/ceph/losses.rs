@@ -13,7 +13,7 @@ use super::bucket::{self, Mender};
 use super::groups::{self, Group};
 use super::keys::Folder;
 use super::map::{Map, Tree};
-use super::pools::{INDEX_POOL, RECORD_POOLS};
+use super::pools::{DATA_POOL, INDEX_POOL, RECORD_POOLS};
 use super::rados::if_found;
 use crate::process::Process;
 
@@ -42,15 +42,20 @@ pub(super) fn make_lost_groups_anew(process: &Process, session: &Session) -> Res
 
     let (of_index, others): (Vec<_>, Vec<_>) = lost.iter().partition(|it| is_in(it, INDEX_POOL));
     others.into_iter().try_for_each(|group| make_anew(session, group))?;
+    let mender = Mender(process);
     // The copy may be from before Ceph last gave the bucket a larger index.
     if is_struck(INDEX_POOL) || !copies.is_empty() {
-        let mender = Mender(process);
         copies.iter().try_for_each(|(pool, copy)| mender.put_back(pool, copy))?;
         mender.lock_the_nodes_out()?;
         of_index.into_iter().try_for_each(|group| make_anew(session, group))?;
         mender
             .make_index_anew()
             .context("the store refuses the nodes until this command has succeeded")?;
+    }
+    if is_struck(DATA_POOL) {
+        mender
+            .unlist_lost_objects()
+            .context("lost objects stay listed until this command has succeeded")?;
     }
     GIVEN_UP.clear(session)?;
     Ok(Vec::from_iter(given_up))

@@ -37,7 +37,8 @@ const UNPLACED: [&str; 2] =
     ["--osd-crush-update-on-start=false", "--osd-class-update-on-start=false"];
 /// librados aborts its process if a daemon leaves the map while a question waits to be sent to it
 /// again, as all do in a full store. [`Session::catch_up`] covers those that are yet to be asked.
-/// This is twice as long as any question waits.
+/// This is twice as long as a question waits in any session but the patient one of `copies.rs`,
+/// whose questions can stay open for 30 s.
 const PAUSE_BEFORE_PURGE: Duration = Duration::from_secs(6);
 
 #[derive(Debug)]

@@ -72,10 +72,13 @@ impl Store {
         }
     }
 
-    fn check_listed(&self, mut numbers: std::ops::Range<u64>) {
+    fn list(&self) -> String {
         let url = self.bucket.list_objects_v2(Some(&self.credentials)).sign(SIGNATURE_LIFETIME);
-        let list =
-            eventually("listing", || self.http.get(url.clone()).send()?.error_for_status()?.text());
+        eventually("listing", || self.http.get(url.clone()).send()?.error_for_status()?.text())
+    }
+
+    fn check_listed(&self, mut numbers: std::ops::Range<u64>) {
+        let list = self.list();
         assert!(numbers.all(|number| list.contains(&format!("<Key>{number}</Key>"))), "{list}");
     }
 

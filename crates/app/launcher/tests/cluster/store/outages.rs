@@ -3,10 +3,11 @@
 use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, State};
 use contrail_testkit::open_bug;
+use rusty_s3::S3Action;
 use serde_json::{Value, json};
 
 use super::joining::tell;
-use super::{DISKS, OBJECTS, ROLES, Store};
+use super::{DISKS, OBJECTS, ROLES, SIGNATURE_LIFETIME, Store};
 use crate::disks::{Snapshot, wipe};
 use crate::{await_detail, eventually};
 
@@ -96,6 +97,26 @@ fn an_operator_can_give_up_the_groups_that_only_destroyed_disks_held() {
     store.lose_groups(|pool, number| pool.ends_with(".data") && number == 1);
     store.write(0..OBJECTS);
     store.check(0..OBJECTS);
+}
+
+#[test]
+fn just_the_objects_of_groups_that_were_given_up_leave_the_listing() {
+    let store = Store::start();
+    store.write(0..OBJECTS);
+    store.lose_groups(|pool, number| pool.ends_with(".data") && number % 4 == 1);
+    let (list, mut lost) = (store.list(), 0);
+    for number in 0..OBJECTS {
+        let name = number.to_string();
+        let url = store.bucket.get_object(Some(&store.credentials), &name).sign(SIGNATURE_LIFETIME);
+        let is_lost = eventually("reading", || store.http.get(url.clone()).send()).status() == 404;
+        let is_listed = list.contains(&format!("<Key>{name}</Key>"));
+        assert!(is_listed != is_lost, "{name}: lost is {is_lost}, and listed is {is_listed}");
+        match is_lost {
+            true => lost += 1,
+            false => store.check(number..number + 1),
+        }
+    }
+    assert!((1..OBJECTS).contains(&lost), "{lost} objects are lost");
 }
 
 #[test]
