@@ -10,4 +10,4 @@
 
 The same list has a reply of Redis that took 3.1 s, once, among machines that were slowed on purpose. No trace of it is left, and it has not come again.
 
-**Test.** `a_leftover_waits_out_an_outage_of_nearly_five_minutes`, on a paused clock. It came after the fix, and was not seen to fail.
+**Still open.** On a paused clock, against a node that accepts connections and never answers, `send_all` returns in under 280 s. Why has not been examined.

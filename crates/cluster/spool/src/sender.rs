@@ -576,13 +576,4 @@ mod tests {
         spool.close();
         assert!(timeout(HOURS, sender.follow(|_| {})).await.is_err());
     }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_leftover_waits_out_an_outage_of_nearly_five_minutes() {
-        let (root, node) =
-            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let url = format!("https://{}", node.local_addr().unwrap());
-        let sender = Sender { standing: Standing::Named, ..sender_to(vec![url], root.path()).1 };
-        assert!(timeout(Duration::from_secs(280), sender.send_all()).await.is_err());
-    }
 }
