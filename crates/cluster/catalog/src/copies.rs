@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use contrail_etcd::{Txn, TxnOp};
+use contrail_etcd::{Era, Txn, TxnOp};
 use contrail_settings::{
     ATTESTED_COPIES_KEY, COPIES_ASKED_KEY, COPIES_CONFIRMED_KEY, COPIES_MIN, Durability,
 };
@@ -43,8 +43,8 @@ impl Catalog {
             return Ok(());
         }
         let question = Txn::new().and_then([TxnOp::put(COPIES_ASKED_KEY, "", None)]);
-        let reply = self.etcd.txn(question).await?;
-        let asked_at = reply.header().map_or(i64::MAX, |header| header.revision());
+        // The launcher answers with the revision as etcd itself counts it.
+        let asked_at = Era::strip(self.etcd.txn(question).await?.revision());
         let started = Instant::now();
         while started.elapsed() < CONFIRMATION_LIMIT {
             sleep((started.elapsed() / 4).clamp(POLL_PAUSE_MIN, POLL_PAUSE_MAX)).await;

@@ -84,8 +84,9 @@ impl Catalog {
     /// When the oldest mark was made that etcd had as its loss was noted, and the condition that it still has that.
     pub async fn oldest_mark_before_loss(&self) -> Result<Option<(u64, Compare)>, Error> {
         let Some(loss) = self.etcd.get(LOST_KEY).await? else { return Ok(None) };
-        let earlier =
-            GetOptions::new().with_prefix().with_max_create_revision(loss.create_revision() - 1);
+        let earlier = GetOptions::new()
+            .with_prefix()
+            .with_max_create_revision(contrail_etcd::Era::strip(loss.create_revision()) - 1);
         let found = self.etcd.range(MARKS, earlier.with_limit(1)).await?;
         Ok(found.kvs().first().and_then(|oldest| {
             let mark = Mark(oldest.key_str().ok()?.strip_prefix(MARKS)?.into());

@@ -71,6 +71,11 @@ impl Continuity {
         !most(&self.streams.borrow(), |stream| stream.ended_at < Some(moment))
     }
 
+    /// When a member whose stream had ended was last reached again. It may have restarted or rejoined.
+    pub fn last_return(&self) -> Option<Instant> {
+        self.streams.borrow().iter().filter_map(|it| it.ended_at.and(it.opened_at)).max()
+    }
+
     /// Returns once most members have shown that they ran from `moment` until this call. Each committed
     /// write is then still on one of them. The caller bounds the time.
     pub async fn until_shown_since(&self, moment: Instant) {

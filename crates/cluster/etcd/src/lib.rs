@@ -7,15 +7,21 @@
 //! The price is that **a write may be applied more than once, or late, even after an error**.
 //! Every write must therefore be harmless to repeat, or be a transaction that compares revisions
 //! and reads the key in its `else` branch, to learn whether an earlier copy of it succeeded.
-//! All reads are linearizable.
+//! All reads and conditions are linearizable. A transaction may have up to 127 operations in a branch.
+//!
+//! etcd is disposable: Contrail may [empty] it, or meet a new one. So every revision that this crate
+//! gives out includes its [`Era`], and a condition on a revision of another era fails.
 //!
 //! Values are written with a [`checksum`], and a damaged one is read from another member. If none
 //! has it sound, the read still succeeds, so that one entry cannot block a list. That entry
 //! [is damaged](KeyValue::is_damaged), and decoding it fails.
 
 pub mod checksum;
+mod comparison;
 mod continuity;
 mod damage;
+mod emptying;
+mod era;
 mod failover;
 mod lease;
 mod request;
@@ -24,8 +30,11 @@ mod response;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use comparison::Comparison;
 pub use continuity::Continuity;
 use damage::{DamageLog, Reply};
+pub use emptying::empty;
+pub use era::{ERA_KEY, Era};
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 pub use etcd_client::{CompareOp, DeleteOptions, GetOptions, PutOptions, SortOrder, SortTarget};
 pub use failover::HEDGE_AFTER;
@@ -36,6 +45,14 @@ pub use response::{GetResponse, KeyValue, TxnResponse, reads};
 
 /// Each node has one key under this, held by a lease.
 pub const MEMBERS_PREFIX: &str = "/contrail/members/";
+/// Exists once the store has everything that etcd has, so that etcd may be emptied or discarded.
+pub const DISPOSABLE_KEY: &str = "/contrail/disposable";
+/// Asks the supervisors of a bundled etcd for wholly new members. Its value is the reason.
+pub const DISCARD_KEY: &str = "/contrail/discard";
+/// The keys of a backup are restored below this, in place of `/contrail/`.
+pub const IMPORTED_PREFIX: &str = "/contrail/imported/";
+/// Is written after all keys of a backup. A node deletes it once the store and etcd have their contents.
+pub const IMPORT_READY_KEY: &str = "/contrail/import-ready";
 /// A node writes this on finding that etcd has lost data. No backup is made while it exists.
 pub const LOST_KEY: &str = "/contrail/lost";
 /// From when a node or a restore has dealt with a loss until the rebuild ends. A node that notices the
@@ -170,14 +187,14 @@ impl Etcd {
         let first =
             GetOptions::new().with_range(&*end).with_limit(FIRST_PAGE_KEYS.min(keys_per_page_max));
         let mut first = self.range(prefix, first).await?;
-        let revision = first.header().map_or(0, |header| header.revision());
-        let until = |end: &[u8]| GetOptions::new().with_range(end).with_revision(revision);
+        let revision = first.revision();
+        let until = |end: &[u8]| GetOptions::new().with_range(end);
         let (mut found, mut has_more) = (first.take_kvs(), first.more());
         let (mut start, mut page_keys) = (key_after(&found), keys_per_page_like(&found));
         // etcd counts all of a range, whatever its limit. So the keys come first, to give each page a near end.
         while has_more {
             let keys = until(end.as_bytes()).with_keys_only().with_limit(KEYS_AHEAD);
-            let keys = self.range_from(&start, keys).await?;
+            let keys = self.range_at(revision, &start, keys).await?;
             let mut ahead = keys.kvs();
             has_more = keys.more() && !ahead.is_empty();
             while !ahead.is_empty() {
@@ -188,7 +205,7 @@ impl Etcd {
                     true => key_after(page).max(start.clone()).min(end.clone().into()),
                     false => end.clone().into(),
                 };
-                let page = self.range_from(&start, until(&next)).await?.take_kvs();
+                let page = self.range_at(revision, &start, until(&next)).await?.take_kvs();
                 (ahead, start, page_keys) = (rest, next, keys_per_page_like(&page));
                 found.extend(page);
             }
@@ -198,6 +215,19 @@ impl Etcd {
 
     pub async fn range(&self, key: &str, options: GetOptions) -> Result<GetResponse, Error> {
         self.range_from(key.as_bytes(), options).await
+    }
+
+    async fn range_at(
+        &self,
+        revision: i64,
+        key: &[u8],
+        options: GetOptions,
+    ) -> Result<GetResponse, Error> {
+        let found = self.range_from(key, options.with_revision(Era::strip(revision))).await?;
+        match Era::of(found.revision()) == Era::of(revision) {
+            true => Ok(found),
+            false => Err(Error::Unavailable("etcd was emptied during the read".into())),
+        }
     }
 
     async fn range_from(&self, key: &[u8], options: GetOptions) -> Result<GetResponse, Error> {
@@ -245,12 +275,11 @@ fn keys_per_page_like(page: &[KeyValue]) -> usize {
     (PAGE_BYTES * page.len()).div_ceil(bytes.max(1))
 }
 
+/// Reading the era also makes every transaction linearizable. etcd answers one that has only conditions
+/// from a single member's state, which may be stale.
 async fn send(client: Client, txn: &Txn) -> Result<TxnResponse, etcd_client::Error> {
     let mut keys = client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX);
-    Ok(match txn.as_lone_get() {
-        Some((key, options)) => keys.get(key, Some(options.clone())).await?.into(),
-        None => keys.txn(txn.clone().into_wire()).await?.into(),
-    })
+    Ok(TxnResponse::new(keys.txn(txn.clone().also_reading(ERA_KEY).into_wire()).await?))
 }
 
 impl Credentials {

@@ -2,7 +2,7 @@
 
 use etcd_client::{CompareOp, DeleteOptions, GetOptions, PutOptions};
 
-use crate::checksum;
+use crate::{Era, checksum};
 
 #[derive(Clone, Debug, Default)]
 pub struct Txn {
@@ -16,7 +16,11 @@ pub struct TxnOp(Operation);
 
 /// Holds if all of its parts do.
 #[derive(Clone, Debug)]
-pub struct Compare(Vec<etcd_client::Compare>);
+pub struct Compare {
+    parts: Vec<etcd_client::Compare>,
+    /// These are about the era, and not about the key.
+    era_parts: Vec<etcd_client::Compare>,
+}
 
 #[derive(Clone, Debug)]
 enum Operation {
@@ -41,14 +45,6 @@ impl Txn {
         Txn { failure: operations.into(), ..self }
     }
 
-    /// The key and options, if this is one `get` and nothing else.
-    pub(crate) fn as_lone_get(&self) -> Option<(&[u8], &GetOptions)> {
-        match (&self.conditions[..], &self.success[..]) {
-            ([], [TxnOp(Operation::Get(key, options))]) => Some((key, options)),
-            _ => None,
-        }
-    }
-
     /// If its conditions held.
     pub(crate) fn would_write(&self) -> bool {
         self.success.iter().any(|operation| matches!(operation.0, Operation::Change(_)))
@@ -61,13 +57,21 @@ impl Txn {
         Txn::new().and_then(Vec::from_iter(gets.cloned()))
     }
 
+    /// Adds a read to the end of both branches.
+    pub(crate) fn also_reading(mut self, key: &str) -> Txn {
+        self.success.push(TxnOp::get(key, None));
+        self.failure.push(TxnOp::get(key, None));
+        self
+    }
+
     pub(crate) fn into_wire(self) -> etcd_client::Txn {
         let operation = |TxnOp(operation)| match operation {
             Operation::Get(key, options) => etcd_client::TxnOp::get(key, Some(options)),
             Operation::Change(change) => change,
         };
+        let parts = |Compare { parts, era_parts }| parts.into_iter().chain(era_parts);
         etcd_client::Txn::new()
-            .when(Vec::from_iter(self.conditions.into_iter().flat_map(|condition| condition.0)))
+            .when(Vec::from_iter(self.conditions.into_iter().flat_map(parts)))
             .and_then(Vec::from_iter(self.success.into_iter().map(operation)))
             .or_else(Vec::from_iter(self.failure.into_iter().map(operation)))
     }
@@ -100,15 +104,29 @@ impl TxnOp {
 
 impl Compare {
     pub fn version(key: impl Into<Vec<u8>>, operator: CompareOp, version: i64) -> Compare {
-        Compare(vec![etcd_client::Compare::version(key, operator, version)])
+        Compare::all(vec![etcd_client::Compare::version(key, operator, version)])
     }
 
+    /// Fails if `revision` is of another [`Era`].
     pub fn create_revision(key: impl Into<Vec<u8>>, operator: CompareOp, revision: i64) -> Compare {
-        Compare(vec![etcd_client::Compare::create_revision(key, operator, revision)])
+        let own = etcd_client::Compare::create_revision(key, operator, Era::strip(revision));
+        Compare::in_era_of(revision, own)
     }
 
+    /// Fails if `revision` is of another [`Era`].
     pub fn mod_revision(key: impl Into<Vec<u8>>, operator: CompareOp, revision: i64) -> Compare {
-        Compare(vec![etcd_client::Compare::mod_revision(key, operator, revision)])
+        let own = etcd_client::Compare::mod_revision(key, operator, Era::strip(revision));
+        Compare::in_era_of(revision, own)
+    }
+
+    fn in_era_of(revision: i64, own: etcd_client::Compare) -> Compare {
+        // etcd's first write has revision 2, so a lower one only asks whether the key exists.
+        let era = (revision >= 2).then(|| Era::of(revision).is_current().parts);
+        Compare { parts: vec![own], era_parts: era.unwrap_or_default() }
+    }
+
+    fn all(parts: Vec<etcd_client::Compare>) -> Compare {
+        Compare { parts, era_parts: Vec::new() }
     }
 
     /// Holds whether `value` was stored with a checksum or without.
@@ -126,7 +144,7 @@ impl Compare {
         let stored = checksum::append(&key, value.clone());
         let compare = |operator, bound| etcd_client::Compare::value(key.clone(), operator, bound);
         if stored == value {
-            return Compare(vec![compare(CompareOp::Equal, value)]);
+            return Compare::all(vec![compare(CompareOp::Equal, value)]);
         }
         // etcd has no "or". But no other text sorts between the two forms, so a range serves.
         let mut bounds = vec![compare(CompareOp::Less, [&stored[..], &[0]].concat())];
@@ -134,13 +152,13 @@ impl Compare {
             let below = last.checked_sub(1).map_or(Vec::new(), |last| vec![last, u8::MAX]);
             bounds.push(compare(CompareOp::Greater, [start, &below].concat()));
         }
-        Compare(bounds)
+        Compare::all(bounds)
     }
 
     /// Holds if the value is a text that begins with `start`, and goes on.
     pub fn text_begins_with(key: impl Into<Vec<u8>>, start: &[u8]) -> Compare {
         let key = key.into();
-        Compare(vec![
+        Compare::all(vec![
             etcd_client::Compare::value(key.clone(), CompareOp::Greater, start),
             etcd_client::Compare::value(key, CompareOp::Less, [start, &[u8::MAX]].concat()),
         ])
@@ -148,6 +166,7 @@ impl Compare {
 
     /// Makes a comparison of versions or revisions hold for every key that starts with its key.
     pub fn with_prefix(self) -> Compare {
-        Compare(self.0.into_iter().map(etcd_client::Compare::with_prefix).collect())
+        let parts = self.parts.into_iter().map(etcd_client::Compare::with_prefix).collect();
+        Compare { parts, ..self }
     }
 }

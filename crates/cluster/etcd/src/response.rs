@@ -2,11 +2,10 @@
 
 use std::str::Utf8Error;
 
-use etcd_client::ResponseHeader;
 use serde::de::{DeserializeOwned, Error as _};
 
-use crate::Error;
 use crate::checksum::{self, Integrity};
+use crate::{Era, Error};
 
 /// Stands in for a damaged value. It is neither JSON nor UTF-8, so no caller can believe it.
 const UNREADABLE: &[u8] = b"\xff damaged";
@@ -24,7 +23,7 @@ pub struct KeyValue {
 
 #[derive(Clone, Debug)]
 pub struct GetResponse {
-    header: Option<ResponseHeader>,
+    revision: i64,
     pub(crate) entries: Vec<KeyValue>,
     more: bool,
     count: i64,
@@ -32,7 +31,10 @@ pub struct GetResponse {
 
 #[derive(Clone, Debug)]
 pub struct TxnResponse {
-    header: Option<ResponseHeader>,
+    revision: i64,
+    raft_term: u64,
+    /// What etcd has under the era's key.
+    era_entry: Option<KeyValue>,
     succeeded: bool,
     /// One for each `get` of the branch that was taken.
     pub(crate) gets: Vec<GetResponse>,
@@ -99,8 +101,9 @@ impl KeyValue {
 }
 
 impl GetResponse {
-    pub fn header(&self) -> Option<&ResponseHeader> {
-        self.header.as_ref()
+    /// etcd's revision when it was read.
+    pub fn revision(&self) -> i64 {
+        self.revision
     }
 
     pub fn kvs(&self) -> &[KeyValue] {
@@ -123,8 +126,9 @@ impl GetResponse {
 }
 
 impl TxnResponse {
-    pub fn header(&self) -> Option<&ResponseHeader> {
-        self.header.as_ref()
+    /// It rises with each election.
+    pub fn raft_term(&self) -> u64 {
+        self.raft_term
     }
 
     pub fn succeeded(&self) -> bool {
@@ -133,7 +137,7 @@ impl TxnResponse {
 
     /// etcd's revision once the transaction was applied.
     pub fn revision(&self) -> i64 {
-        self.header.as_ref().expect("etcd's responses have a header").revision()
+        self.revision
     }
 
     /// One for each transaction that is nested in the branch that was taken.
@@ -147,7 +151,7 @@ impl TxnResponse {
     }
 
     pub(crate) fn entries(&self) -> impl Iterator<Item = &KeyValue> {
-        self.gets.iter().flat_map(|found| &found.entries)
+        self.gets.iter().flat_map(|found| &found.entries).chain(&self.era_entry)
     }
 }
 
@@ -166,38 +170,42 @@ impl From<&etcd_client::KeyValue> for KeyValue {
     }
 }
 
-impl From<etcd_client::GetResponse> for GetResponse {
-    fn from(mut found: etcd_client::GetResponse) -> GetResponse {
-        let entries = found.take_kvs().into_iter().map(|entry| KeyValue::from(&entry)).collect();
-        GetResponse {
-            header: found.take_header(),
-            entries,
-            more: found.more(),
-            count: found.count(),
-        }
+impl GetResponse {
+    fn new(found: &etcd_client::GetResponse, era: Era, revision: i64) -> GetResponse {
+        let in_era = |entry: &etcd_client::KeyValue| KeyValue {
+            create_revision: era.revision(entry.create_revision()),
+            mod_revision: era.revision(entry.mod_revision()),
+            ..KeyValue::from(entry)
+        };
+        let entries = found.kvs().iter().map(in_era).collect();
+        GetResponse { revision, entries, more: found.more(), count: found.count() }
     }
 }
 
-impl From<etcd_client::GetResponse> for TxnResponse {
-    fn from(found: etcd_client::GetResponse) -> TxnResponse {
-        let (header, nested_succeeded) = (found.header().cloned(), Vec::new());
-        TxnResponse { header, succeeded: true, gets: vec![found.into()], nested_succeeded }
-    }
-}
-
-impl From<etcd_client::TxnResponse> for TxnResponse {
-    fn from(mut response: etcd_client::TxnResponse) -> TxnResponse {
+impl TxnResponse {
+    /// The transaction's last read must have been of the era's key.
+    pub(crate) fn new(response: etcd_client::TxnResponse) -> TxnResponse {
         let (mut gets, mut nested_succeeded) = (Vec::new(), Vec::new());
         for operation in response.op_responses() {
             match operation {
-                etcd_client::TxnOpResponse::Get(found) => gets.push(found.into()),
+                etcd_client::TxnOpResponse::Get(found) => gets.push(found),
                 etcd_client::TxnOpResponse::Txn(nested) => {
                     nested_succeeded.push(nested.succeeded())
                 }
                 _ => {}
             }
         }
-        let (header, succeeded) = (response.take_header(), response.succeeded());
-        TxnResponse { header, succeeded, gets, nested_succeeded }
+        let era_entry = gets.pop().and_then(|found| found.kvs().first().map(KeyValue::from));
+        let era = Era::stated_in(era_entry.as_ref());
+        let header = response.header().expect("etcd's responses have a header");
+        let revision = era.revision(header.revision());
+        TxnResponse {
+            revision,
+            raft_term: header.raft_term(),
+            era_entry,
+            succeeded: response.succeeded(),
+            gets: gets.iter().map(|found| GetResponse::new(found, era, revision)).collect(),
+            nested_succeeded,
+        }
     }
 }

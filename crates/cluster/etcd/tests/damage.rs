@@ -82,6 +82,81 @@ async fn a_comparison_of_values_holds_with_a_checksum_and_without() {
     }
 }
 
+#[tokio::test]
+async fn a_member_without_a_quorum_judges_no_condition() {
+    let site = Site::with_value().await;
+    let alone = Etcd::connect(&site.endpoints[..1], Some(&site.credentials)).await.unwrap();
+    let only_condition = || Txn::new().when([Compare::version(KEY, CompareOp::Greater, 0)]);
+    assert!(alone.txn(only_condition()).await.unwrap().succeeded());
+    for member in ["etcd-1", "etcd-2"] {
+        site.cluster.pause(member).unwrap();
+    }
+    assert!(matches!(alone.txn(only_condition()).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_revision_of_an_earlier_era_fences_nothing_in() {
+    let site = Site::with_value().await;
+    let etcd = site.connect().await;
+    let holds = async |condition| etcd.txn(Txn::new().when([condition])).await.unwrap().succeeded();
+    let unchanged = |revision| Compare::mod_revision(KEY, CompareOp::Equal, revision);
+    let none_later =
+        |revision: i64| Compare::mod_revision(PREFIX, CompareOp::Less, revision + 1).with_prefix();
+    let revision = async || etcd.get(KEY).await.unwrap().unwrap().mod_revision();
+    for _ in 0..2 {
+        let (before, era) = (revision().await, etcd.era().await.unwrap());
+        assert!(holds(unchanged(before)).await && holds(none_later(before)).await);
+        // The key keeps its revision, as it may by chance in an etcd that counts from 1 again.
+        etcd.txn(Txn::new().and_then([era.next().begin()])).await.unwrap();
+        assert!(!holds(unchanged(before)).await && !holds(none_later(before)).await);
+        assert!(revision().await > before);
+    }
+    assert!(holds(Compare::mod_revision("/contrail/absent", CompareOp::Less, 1)).await);
+}
+
+#[tokio::test]
+async fn emptying_spares_foreign_keys_and_those_of_the_supervisors() {
+    let site = Site::with_value().await;
+    let etcd = site.connect().await;
+    let spared = ["/contrail", "/contrail-b/a", "/contrail/store/copies", "/contrail0", "/x"];
+    let gone =
+        ["/contrail/", "/contrail/a", "/contrail/kept-not", "/contrail/storey", "/contrail/é"];
+    let puts = spared.iter().chain(&gone).map(|key| TxnOp::put(*key, "1", None));
+    etcd.txn(Txn::new().and_then(Vec::from_iter(puts))).await.unwrap();
+    let mut changes = contrail_etcd::empty(&["/contrail/kept"]);
+    changes.push(TxnOp::put("/contrail/kept", "1", None));
+    etcd.txn(Txn::new().and_then(changes)).await.unwrap();
+    for key in spared.iter().chain(&gone).chain(&[KEY]) {
+        assert_eq!(etcd.get(key).await.unwrap().is_some(), spared.contains(key), "{key}");
+    }
+}
+
+#[tokio::test]
+async fn members_are_compared_by_what_clients_read_while_writes_go_on() {
+    let site = Site::with_value().await;
+    let etcd = site.connect().await;
+    let write = async |batch: usize| {
+        let puts = (0..100).map(|it| TxnOp::put(format!("/contrail/a/{batch}-{it}"), "1", None));
+        etcd.txn(Txn::new().and_then(Vec::from_iter(puts))).await.unwrap();
+    };
+    futures::future::join_all((0..12).map(write)).await;
+    let (sound, _) =
+        tokio::join!(etcd.compare_members(), futures::future::join_all((12..24).map(write)));
+    let sound = sound.unwrap();
+    assert!(!sound.differ && !sound.has_damage && sound.compared == site.endpoints);
+
+    site.damage(1, "30002", "30003").await;
+    assert!(etcd.compare_members().await.unwrap().differ);
+    site.cluster.pause("etcd-1").unwrap();
+    let without = etcd.compare_members().await.unwrap();
+    assert!(!without.differ && without.compared.len() == 2);
+    for member in [0, 2] {
+        site.damage(member, "30002", "41112").await;
+    }
+    let alike = etcd.compare_members().await.unwrap();
+    assert!(!alike.differ && alike.has_damage);
+}
+
 impl Site {
     async fn with_value() -> Site {
         let cluster = TestCluster::etcd(1).unwrap();

@@ -44,8 +44,8 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// etcd in proportion to their number, so every node then costs it the same.
 const PLACE_CHECK_PAUSE_PER_MEMBER: Duration = Duration::from_millis(250);
 const PLACE_CHECK_PAUSE_MIN: Duration = Duration::from_secs(1);
-/// The most operations that etcd takes in a transaction. Beyond it the whole list is read.
-const BUCKETS_PER_READ_MAX: usize = 128;
+/// Within etcd's limit on the operations of a transaction. Beyond it the whole list is read.
+const BUCKETS_PER_READ_MAX: usize = 126;
 const BUCKETS_IN_FIRST_READ: usize = 16;
 /// A read takes this much more than the last one would have needed, so that one usually does.
 const READ_MARGIN: f64 = 1.25;

@@ -54,14 +54,14 @@ impl Calendar {
             Some((seen, since)) if seen == revision && asked_at - since < self.step_length() => {}
             Some((seen, since)) if seen == revision => {
                 let step = Step {
-                    revision: response.header().map_or(0, |header| header.revision()) + 1,
+                    revision: response.revision() + 1,
                     milliseconds: (asked_at - since).as_millis() as u64,
                 };
                 let txn = Txn::new()
                     .when([Compare::mod_revision(KEY, CompareOp::Equal, revision)])
                     .and_then([TxnOp::put(KEY, encode(&self.with_step(steps, step)), None)]);
                 let written = self.etcd.txn(txn).await.map_err(unavailable)?;
-                self.seen = written.header().map(|header| (header.revision(), Instant::now()));
+                self.seen = Some((written.revision(), Instant::now()));
             }
             _ => self.seen = Some((revision, Instant::now())),
         }

@@ -18,8 +18,8 @@ use crate::stored::unavailable;
 /// How many ended queries one round of expiry compares.
 const ENDED_READ_MAX: i64 = 100_000;
 const LEFTOVERS_READ_MAX: i64 = 10_000;
-/// etcd allows 128 operations in a transaction.
-const STRAYS_PER_WRITE: usize = 128;
+/// Within etcd's limit on the operations of a transaction.
+const STRAYS_PER_WRITE: usize = 120;
 
 impl QueryStore {
     /// The queries that ended before the revision `horizon`, and as many more as leave `kept`.
