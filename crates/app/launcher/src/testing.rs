@@ -3,6 +3,7 @@
 //! Its supervisors are threads of the test, so even a test that is killed leaves no daemon behind.
 //! All calls block; an asynchronous test may make them as long as nothing else of its must run.
 
+mod seaweed;
 mod spot;
 
 use std::fs::{File, TryLockError};
@@ -37,19 +38,31 @@ const LOG_LINES_SHOWN: usize = 10;
 const CRASH_LINES_SHOWN: usize = 5;
 const CRASH_MARKS: [&str; 4] = ["FAILED ceph_assert", "ceph_abort_msg", "Caught signal", "panic"];
 const LOG_LINE_LENGTH_MAX: usize = 240;
+const ETCD_AND_STORE: [Role; 4] = [Role::Etcd, Role::Monitor, Role::Storage, Role::Gateway];
+/// If this variable is set, the light clusters run Ceph too. That takes several times as long.
+const CEPH_VARIABLE: &str = "CONTRAIL_TEST_ON_CEPH";
 
 /// Processes are named `etcd-0` to `etcd-2`, `monitor-0` to `monitor-2`, `storage-0` to
 /// `storage-4`, `gateway-0`, `gateway-1`, and `node-0` onwards. Dropping it stops them all.
+///
+/// A [light](TestCluster::light) cluster has no monitors and no storage daemons.
 #[derive(Debug)]
 pub struct TestCluster {
     site: Site,
+    store: Store,
     contrail: PathBuf,
     etcd: OnceLock<etcd::Client>,
     folder: TempDir,
     _claim: local::BlockClaim,
 }
 
-/// Leave to start one cluster, until it is dropped.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Store {
+    Ceph,
+    SeaweedFs,
+}
+
+/// Leave to start one cluster with Ceph, until it is dropped.
 ///
 /// A start takes far more processor time than a test's use of the cluster, and a test program would
 /// begin one for each core at once. The slots are locks on files, so all test programs on the
@@ -76,9 +89,13 @@ pub fn die_with_this_thread(command: &mut Command) {
 /// those that are not ready follow, since a test's files may be gone when somebody reads its output.
 pub fn describe_processes(folder: &Path) -> String {
     match Site::open(folder) {
-        Ok(site) => site.processes.iter().map(|process| describe(&process.status())).collect(),
+        Ok(site) => describe_site(&site),
         Err(error) => format!("{error:#}\n"),
     }
+}
+
+fn describe_site(site: &Site) -> String {
+    site.processes.iter().map(|process| describe(&process.status())).collect()
 }
 
 fn describe(status: &Status) -> String {
@@ -128,38 +145,50 @@ impl TestCluster {
         TestCluster::with_roles(nodes, &[Role::Etcd])
     }
 
-    /// Starts etcd and the store, with addresses and settings prepared for `nodes` nodes.
-    pub fn etcd_and_store(nodes: u8) -> Result<TestCluster> {
-        TestCluster::with_roles(nodes, &[Role::Etcd, Role::Monitor, Role::Storage, Role::Gateway])
+    /// Starts etcd, and SeaweedFS behind the two gateways, with addresses and settings prepared
+    /// for `nodes` nodes. This costs a small part of what Ceph does. It does not suit a test of
+    /// Ceph, of the store's capacity or copies, or of a `contrail cluster` command.
+    pub fn light(nodes: u8) -> Result<TestCluster> {
+        let store = std::env::var_os(CEPH_VARIABLE).map_or(Store::SeaweedFs, |_| Store::Ceph);
+        TestCluster::create(nodes, &ETCD_AND_STORE, store, local::DEFAULT_STORAGE_SIZE, &[])
     }
 
-    /// Starts everything. The nodes are processes of the program `contrail`.
+    /// Starts etcd and Ceph, with addresses and settings prepared for `nodes` nodes.
+    pub fn etcd_and_store(nodes: u8) -> Result<TestCluster> {
+        TestCluster::with_roles(nodes, &ETCD_AND_STORE)
+    }
+
+    /// Starts etcd, Ceph and the nodes. The nodes are processes of the program `contrail`.
     pub fn whole(contrail: &Path, nodes: u8) -> Result<TestCluster> {
         TestCluster::whole_with_storage_size(contrail, nodes, local::DEFAULT_STORAGE_SIZE)
     }
 
     /// `size` is that of each storage daemon, such as `"1GiB"`.
     pub fn whole_with_storage_size(contrail: &Path, nodes: u8, size: &str) -> Result<TestCluster> {
-        let roles = [Role::Etcd, Role::Monitor, Role::Storage, Role::Gateway];
-        let mut cluster = TestCluster::create(nodes, &roles, size, &[])?;
-        cluster.contrail = contrail.canonicalize()?;
-        cluster.start_roles(&[Role::Node])?;
-        Ok(cluster)
+        TestCluster::create(nodes, &ETCD_AND_STORE, Store::Ceph, size, &[])?.with_nodes(contrail)
+    }
+
+    /// Starts the nodes, as processes of the program `contrail`.
+    pub fn with_nodes(mut self, contrail: &Path) -> Result<TestCluster> {
+        self.contrail = contrail.canonicalize()?;
+        self.start_roles(&[Role::Node])?;
+        Ok(self)
     }
 
     pub fn with_roles(nodes: u8, roles: &[Role]) -> Result<TestCluster> {
-        TestCluster::create(nodes, roles, local::DEFAULT_STORAGE_SIZE, &[])
+        TestCluster::create(nodes, roles, Store::Ceph, local::DEFAULT_STORAGE_SIZE, &[])
     }
 
     /// Starts five members of etcd, or five monitors, and nothing else.
     pub fn five(role: Role) -> Result<TestCluster> {
         let more = [3, 4].map(|index| (role, format!("{role}-{index}")));
-        TestCluster::create(0, &[role], local::DEFAULT_STORAGE_SIZE, &more)
+        TestCluster::create(0, &[role], Store::Ceph, local::DEFAULT_STORAGE_SIZE, &more)
     }
 
     fn create(
         nodes: u8,
         roles: &[Role],
+        store: Store,
         storage_size: &str,
         more_hosts: &[(Role, String)],
     ) -> Result<TestCluster> {
@@ -176,16 +205,20 @@ impl TestCluster {
         };
         let hosts = local::host_names(nodes.into()).chain(more_hosts.iter().cloned());
         let _claim = local::create_with_hosts(folder.path(), &shape, hosts)?;
-        let site = Site::open(folder.path())?;
+        let site = match store {
+            Store::Ceph => Site::open(folder.path())?,
+            Store::SeaweedFs => seaweed::replace_ceph(&Site::open(folder.path())?)?,
+        };
         let mut cluster = TestCluster {
             site,
+            store,
             contrail: "contrail".into(),
             etcd: OnceLock::new(),
             folder,
             _claim,
         };
-        // Etcd alone is cheap.
-        let _slot = roles.contains(&Role::Monitor).then(StartSlot::wait).transpose()?;
+        let starts_ceph = store == Store::Ceph && roles.contains(&Role::Monitor);
+        let _slot = starts_ceph.then(StartSlot::wait).transpose()?;
         if let Err(error) = cluster.start_roles(roles) {
             cluster.keep_logs();
             return Err(error);
@@ -345,13 +378,18 @@ impl TestCluster {
     fn spawn_supervisor(&self, process: &Process, guarding: Guarding) -> Result<()> {
         if site::needs_supervisor(process)? {
             let (supervisor, contrail) = (Supervisor::new(process.clone())?, self.contrail.clone());
-            std::thread::spawn(move || supervisor.run(&contrail, guarding));
+            match (self.store, process.role) {
+                (Store::SeaweedFs, Role::Storage | Role::Gateway) => {
+                    std::thread::spawn(move || seaweed::supervise(&supervisor))
+                }
+                _ => std::thread::spawn(move || supervisor.run(&contrail, guarding)),
+            };
         }
         Ok(())
     }
 
     fn keep_logs(&mut self) {
-        eprint!("{}", describe_processes(self.folder.path()));
+        eprint!("{}", describe_site(&self.site));
         self.folder.disable_cleanup(true);
         // The data is large, and a failure to remove it should not hide the test's own.
         let _ = self.site.stop();

@@ -377,7 +377,7 @@ async fn is_found_by_label_and_time(site: &Site, last: &Value) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recorder_takes_up_a_new_token_and_a_new_authority() {
-    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    let (site, folder) = (Site::start_on_ceph(1).await, tempfile::tempdir().unwrap());
     let hand_over = |token: &str| {
         let settings = ClientSettings { token: Secret::new(token), ..site.settings_for(0) };
         contrail_settings::write(&folder.path().join("own.toml"), &settings).unwrap();

@@ -250,7 +250,7 @@ async fn the_node_describes_itself(site: &Site) {
 #[tokio::test(flavor = "multi_thread")]
 async fn old_queries_expire_with_their_answers() {
     const RETENTION_SECONDS: u64 = 3;
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(1)).unwrap();
     let mut settings = cluster.node_settings(0).unwrap();
     // A link would store a trace too.
     settings.limits.link_after_queries = false;

@@ -190,7 +190,7 @@ async fn every_wait_for_a_client_ends(arena: &Arena) {
 
 impl Arena {
     async fn start() -> Arena {
-        let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+        let cluster = block_in_place(|| TestCluster::light(2)).unwrap();
         let spawn = |(index, client_timeout_seconds)| {
             let mut settings = cluster.node_settings(index).unwrap();
             settings.memory = MEMORY;

@@ -14,7 +14,7 @@ const NODES: u8 = 3;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pass_over_blocks_outlives_a_worker_and_then_its_coordinator() {
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(NODES)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(NODES)).unwrap();
     let mut nodes = Vec::from_iter((0..NODES).map(|index| start_node(&cluster, index)));
     let site = Site::around(cluster, NODES).await;
     let Generated { recording, .. } = site.generate(Guest::Walker, 300_000_000, 1).await;

@@ -55,7 +55,7 @@ impl Fixture {
     }
 
     async fn start_site(&self) -> Site {
-        let cluster = tokio::task::block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+        let cluster = tokio::task::block_in_place(|| TestCluster::light(1)).unwrap();
         let mut settings = cluster.node_settings(0).unwrap();
         settings.access.default_readers.clear();
         let files = settings.etcd_tls();

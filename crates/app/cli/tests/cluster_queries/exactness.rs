@@ -30,7 +30,7 @@ async fn every_conformance_case() {
 /// Each policy is cold on each guest, and a node is killed as soon as the query is acknowledged.
 #[tokio::test(flavor = "multi_thread")]
 async fn every_guest_while_nodes_are_killed() {
-    let site = Site::start(NODES).await;
+    let site = Site::start_on_ceph(NODES).await;
     for (place, guest) in Guest::ordinary().enumerate() {
         // So that each policy loses its coordinator on some guests, and a worker on the others.
         let mut kills_coordinator = place % 2 == 1;

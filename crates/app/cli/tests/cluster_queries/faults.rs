@@ -167,7 +167,7 @@ async fn outlasts_all_kills(site: &Site, seed: u64, now_and_then: Option<Signal>
 async fn a_query_gets_past_the_frozen_executors_of_a_node_that_has_never_coordinated() {
     // A link could be coordinated by any node.
     let limits = Limits { link_after_queries: false, ..Limits::default() };
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(2)).unwrap();
     let settings =
         |index| NodeSettings { limits: limits.clone(), ..cluster.node_settings(index).unwrap() };
     let folder = tempfile::tempdir().unwrap();
@@ -393,7 +393,7 @@ async fn a_coordinator_whose_lease_has_lapsed_goes_on_if_no_other_has_come() {
 #[test]
 fn a_query_that_has_lost_two_coordinators_for_good_gets_a_third_within_seconds() {
     let test = async {
-        let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+        let cluster = block_in_place(|| TestCluster::light(1)).unwrap();
         let mut settings = cluster.node_settings(0).unwrap();
         settings.limits.stall_timeout_seconds = 1800;
         let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});

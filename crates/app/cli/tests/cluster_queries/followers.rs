@@ -381,7 +381,7 @@ async fn a_length_that_begins_before_its_runs_graph_is_not_called_linked_and_can
 /// The executors of node-0 never answer.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_executors_fail_gives_its_run_up_and_takes_no_other() {
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(2)).unwrap();
     let arguments = ["-c", "exec sleep 60"].map(Into::into).to_vec();
     let silent = Launcher::Process { program: "/bin/sh".into(), arguments };
     NodeTask::with_executors(cluster.node_settings(0).unwrap(), silent);

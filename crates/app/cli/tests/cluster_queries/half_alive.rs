@@ -29,7 +29,7 @@ async fn black_hole() -> (TcpListener, String) {
 /// So a query cannot end there, though node-0 never lets go.
 pub(crate) async fn site_with_a_deaf_node() -> (Site, TcpListener) {
     let (hole, nowhere) = black_hole().await;
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(2)).unwrap();
     let [mut deaf, sound] = [0, 1].map(|index| cluster.node_settings(index).unwrap());
     (deaf.peer.advertise, deaf.limits.generation) = (nowhere, 1);
     let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
@@ -90,7 +90,7 @@ async fn a_coordinator_keeps_its_query_while_no_node_has_the_store() {
 /// Node N knows only gateway N. Node-0 is a process, for the sake of its log.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(2)).unwrap();
     let [mut stranded, mut sound] = [0, 1].map(|index| cluster.node_settings(index).unwrap());
     stranded.store.endpoints.truncate(1);
     sound.store.endpoints.truncate(1);
@@ -119,7 +119,7 @@ async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_that_nobody_reads_ends_though_no_reaper_has_the_store() {
     let (_hole, nowhere) = black_hole().await;
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(4)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(4)).unwrap();
     let client = Client::new(&cluster.client_settings().unwrap()).unwrap();
     let mut site = Site { cluster, client };
     let settings_of = |index| site.cluster.node_settings(index).unwrap();
@@ -153,7 +153,7 @@ async fn a_query_that_nobody_reads_ends_though_no_reaper_has_the_store() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_expires_though_the_first_reaper_has_no_store() {
     let (_hole, nowhere) = black_hole().await;
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(2)).unwrap();
     let client = Client::new(&cluster.client_settings().unwrap()).unwrap();
     let mut site = Site { cluster, client };
     let mut by_id = [0, 1].map(|index| (index, site.cluster.node_settings(index).unwrap()));

@@ -32,8 +32,14 @@ pub(crate) struct Site {
 }
 
 impl Site {
-    /// Each node is a process, which a test may kill.
+    /// Each node is a process, which a test may kill. The cluster is [light](TestCluster::light).
     pub(crate) async fn start(nodes: u8) -> Site {
+        let cluster = block_in_place(|| TestCluster::light(nodes)?.with_nodes(PROGRAM.as_ref()));
+        Site::around(cluster.unwrap(), nodes).await
+    }
+
+    /// The same with Ceph for the store.
+    pub(crate) async fn start_on_ceph(nodes: u8) -> Site {
         let cluster = block_in_place(|| TestCluster::whole(PROGRAM.as_ref(), nodes)).unwrap();
         Site::around(cluster, nodes).await
     }
@@ -44,7 +50,7 @@ impl Site {
     }
 
     pub(crate) async fn with_settings(nodes: u8, adjust: impl Fn(&mut NodeSettings)) -> Site {
-        let cluster = block_in_place(|| TestCluster::etcd_and_store(nodes)).unwrap();
+        let cluster = block_in_place(|| TestCluster::light(nodes)).unwrap();
         for index in 0..nodes {
             let mut settings = cluster.node_settings(index).unwrap();
             adjust(&mut settings);

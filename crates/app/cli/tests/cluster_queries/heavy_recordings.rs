@@ -28,7 +28,7 @@ const ECHOES: u64 = 100;
 const PADDING_BYTES: usize = 28 << 20;
 
 fn one_node() -> (TestCluster, NodeSettings) {
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(1)).unwrap();
     let mut settings = cluster.node_settings(0).unwrap();
     (settings.memory, settings.cores) = (ByteSize::gib(4), 2);
     settings.limits.link_after_queries = false;

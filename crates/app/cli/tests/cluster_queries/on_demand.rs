@@ -82,7 +82,7 @@ async fn check_ranges(site: &Site, id: &str, grain: Grain, expected: &str) {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_that_is_too_large_to_store_is_computed_for_each_reader() {
     let limits = Limits { answer_size: ByteSize::mb(8), queries_per_user: 1, ..Limits::default() };
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(3)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(3)).unwrap();
     let mut nodes = Vec::from_iter((0..3).map(|index| start_node(&cluster, index, &limits)));
     let site = Site::around(cluster, 3).await;
     let (recording, (query, expected)) = (site.record_shuffle(SHUFFLES).await, shuffle(SHUFFLES));

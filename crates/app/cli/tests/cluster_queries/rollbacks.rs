@@ -109,7 +109,7 @@ async fn replace_node(site: &Site) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_list_after_a_rollback_or_a_loss_of_etcd_is_whole() {
-    let site = Site::start(1).await;
+    let site = Site::start_on_ceph(1).await;
     let (etcd, deleted) = (connect_to_etcd(&site).await, site.record_echo(1).await);
     let snapshot = Snapshot::once_started(&etcd).await;
     site.client.delete_recording(deleted.parse().unwrap()).await.unwrap();

@@ -11,7 +11,7 @@ const NODES: u8 = 2;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn certificates_are_rotated_while_the_cluster_serves() {
-    let site = Site::start(NODES).await;
+    let site = Site::start_on_ceph(NODES).await;
     let folder = site.cluster.client_file().parent().unwrap().display().to_string();
     let settings = site.cluster.node_settings(0).unwrap();
     let identity = || {

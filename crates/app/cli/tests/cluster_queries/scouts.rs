@@ -80,7 +80,7 @@ async fn planted_incidents_are_found_by_scouts_and_a_wide_query_says_why_it_has_
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_that_scouts_outlives_the_loss_of_any_node() {
     const NODES: u8 = 3;
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(NODES)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(NODES)).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let start = |index: u8| -> Child {
         let mut settings = cluster.node_settings(index).unwrap();

@@ -19,7 +19,7 @@ use crate::harness::{NodeTask, Site, assert_answer, echo, ended, eventually};
 
 /// One node whose executors never answer, so that a job lasts until it is stopped.
 pub(crate) async fn site_that_ends_no_job(limits: Limits) -> Site {
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(1)).unwrap();
     let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
     NodeTask::with_executors(NodeSettings { limits, ..cluster.node_settings(0).unwrap() }, silent);
     Site::around(cluster, 1).await

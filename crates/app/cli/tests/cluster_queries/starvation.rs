@@ -26,7 +26,7 @@ const QUERIES_EACH: usize = 4;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_starved_cluster_whose_etcd_keeps_stalling_ends_all_that_it_accepts() {
-    let site = Site::start(3).await;
+    let site = Site::start_on_ceph(3).await;
     let generated = site.generate(Guest::Routing, 100_000_000, 7).await;
     let mut run = GrowingRun::begin(&site).await;
     run.grow_to(1).await;

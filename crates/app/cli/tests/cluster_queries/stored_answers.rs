@@ -42,7 +42,7 @@ struct Bench {
 
 impl Bench {
     async fn start(limits: Limits) -> Bench {
-        let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+        let cluster = block_in_place(|| TestCluster::light(1)).unwrap();
         let mut settings = cluster.node_settings(0).unwrap();
         settings.limits = Limits { link_after_queries: false, ..limits };
         let node = NodeTask::start(settings.clone());

@@ -78,7 +78,7 @@ async fn store_two_parts(part_store: PartStore, text: &str) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_takes_over_no_more_jobs_than_its_memory_is_planned_for() {
     const PLANNED: f64 = 192.0;
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(1)).unwrap();
     let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
     NodeTask::with_executors(cluster.node_settings(0).unwrap(), silent);
     let site = Site::around(cluster, 1).await;

@@ -18,7 +18,7 @@ const NODES: u8 = 3;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
-    let cluster = block_in_place(|| TestCluster::etcd_and_store(NODES)).unwrap();
+    let cluster = block_in_place(|| TestCluster::light(NODES)).unwrap();
     let mut nodes = Vec::from_iter((0..NODES).map(|index| start(&cluster, index, 0)));
     let site = Site::around(cluster, NODES).await;
     let recording = site.record_echo(4000).await;

@@ -60,7 +60,7 @@ fn begin_probing(process: Process, client: reqwest::blocking::Client) -> Receive
 }
 
 /// Succeeds once the gateway serves the bucket, which it makes if it is the first.
-fn ensure_bucket(process: &Process, client: &reqwest::blocking::Client) -> Result<()> {
+pub(crate) fn ensure_bucket(process: &Process, client: &reqwest::blocking::Client) -> Result<()> {
     let mut status = ask_for_bucket(process, client)?;
     if status == 404 {
         let (bucket, credentials) = bucket_and_key(process)?;

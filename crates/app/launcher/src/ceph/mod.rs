@@ -62,7 +62,7 @@ use contrail_settings::{Secret, write_private};
 use rustix::net;
 use serde_json::{Value, json};
 
-pub(crate) use self::gateway::supervise as supervise_gateway;
+pub(crate) use self::gateway::{ensure_bucket, supervise as supervise_gateway};
 pub(crate) use self::monitor::supervise as supervise_monitor;
 use self::rados::Session;
 pub(crate) use self::space::warning as space_warning;
