@@ -75,12 +75,6 @@ impl Catalog {
         self.leave_mark_with(Vec::new()).await.map(drop)
     }
 
-    /// Like [`Catalog::leave_mark`]. The condition holds unless etcd has since gone back to before the call.
-    pub async fn leave_mark_as_fence(&self) -> Result<Compare, Error> {
-        let (mark, _) = self.enter_mark_with(Vec::new()).await?;
-        self.store_and_prune(&mark).await.map(|()| mark.is_present())
-    }
-
     /// When the oldest mark was made that etcd had as its loss was noted, and the condition that it still has that.
     pub async fn oldest_mark_before_loss(&self) -> Result<Option<(u64, Compare)>, Error> {
         let Some(loss) = self.etcd.get(LOST_KEY).await? else { return Ok(None) };

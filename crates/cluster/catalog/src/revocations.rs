@@ -120,7 +120,8 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) async fn restore_revocations(&self) -> Result<(), Error> {
+    /// Copies the store's revocations to etcd.
+    pub async fn restore_revocations(&self) -> Result<(), Error> {
         let mut missing = self.stored_revocations().await?;
         for revocation in restored_revocations(&self.etcd).await? {
             missing.remove(&revocation);

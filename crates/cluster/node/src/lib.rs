@@ -157,11 +157,9 @@ impl Node {
     ) -> anyhow::Result<Node> {
         let memory = MemoryPlan::of_node(settings);
         if memory.excess() > 0 {
-            let excess_mib = memory.excess() >> 20;
-            tracing::warn!(
-                excess_mib,
-                "with so little memory, the server's full pools would pass it"
-            );
+            let (excess_mib, reason) =
+                (memory.excess() >> 20, "the server's full pools would pass it");
+            tracing::warn!(excess_mib, "with so little memory, {reason}");
         }
         let etcd_credentials = tls::read(settings.etcd_tls())?;
         let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&etcd_credentials)).await?;
@@ -184,12 +182,13 @@ impl Node {
         let stall_timeout = Duration::from_secs(settings.limits.stall_timeout_seconds);
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
         let quotas = Arc::new(Quotas::new(&memory, &settings.limits));
-        let ledger = Arc::new(Ledger::open(settings.data.join("ledger")));
+        let store = Arc::new(storage.gateways.clone());
+        let ledger = Arc::new(Ledger::open(store.clone(), settings.data.join("ledger")));
         let tokens =
             Arc::new(Tokens::new(etcd.clone(), storage.catalog.clone(), ledger.clone(), settings));
-        let (store, spool) = (Arc::new(storage.gateways.clone()), settings.data.join("audit"));
         let process = audit::Process { id: roster.me().peer.id, node: settings.name.clone() };
-        let audit = Arc::new(AuditLog::new(process, etcd.clone(), store, spool));
+        let audit = AuditLog::new(process, etcd.clone(), store, settings.data.join("audit"));
+        let audit = Arc::new(audit);
         let parts = Dependencies {
             audit: audit.clone(),
             engine: engine.clone(),

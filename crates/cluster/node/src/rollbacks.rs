@@ -32,7 +32,6 @@ impl Node {
             catalog: self.storage.catalog.clone(),
             etcd: self.etcd.clone(),
             tokens: self.tokens.clone(),
-            limits: self.limits.clone(),
         }
     }
 

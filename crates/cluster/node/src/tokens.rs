@@ -221,6 +221,7 @@ impl Tokens {
         };
         let record = session_record.map(|it| TxnOp::put(session_key(&entry.token.id), it, None));
         let changes = forgotten.iter().map(delete).chain(record).collect();
+        self.ledger.expire(forgotten.iter().map(|id| key(id)).collect()).await?;
         self.write(&entry, vec![entry.is_new()], changes).await?;
         self.add_to_ledger(&entry).await;
         self.catalog.leave_mark_soon();

@@ -7,7 +7,6 @@ use contrail_api::{ErrorCode, GraphState, QueryState, QueryStatus};
 use contrail_client::{Client, Error};
 use contrail_launcher::testing::TestCluster;
 use contrail_query::Policy;
-use contrail_settings::Limits;
 use contrail_store::Gateways;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -196,22 +195,5 @@ async fn a_linked_answer_that_is_too_long_for_its_reply_is_streamed_whole() {
     let command = format!("query {recording} --spec - --format canonical");
     for (query, expected) in [echo(1), echo(16)] {
         assert!(site.ok(&command, &query.to_json()).await == expected);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn quick_queries_expire_while_the_store_is_away() {
-    let limits = Limits { query_retention_seconds: 5, ..Limits::default() };
-    let site = Site::with_limits(1, limits).await;
-    let (recording, etcd) = (linked(&site, 1).await, connect_to_etcd(&site).await);
-    ask_quickly(&site.client, &recording).await;
-    let is_empty = async || etcd.list("/contrail/queries/").await.unwrap().is_empty();
-    eventually("all that has objects in the store expires", is_empty).await;
-    let ids = join_all((0..30).map(|_| ask_quickly(&site.client, &recording))).await;
-    site.on(GATEWAYS, TestCluster::kill);
-    for QueryStatus { id, .. } in ids {
-        let code = async || site.client.status(&id).await.err().and_then(|error| error.code());
-        let is_gone = async || code().await == Some(ErrorCode::UnknownQuery);
-        eventually("the query expires", is_gone).await;
     }
 }

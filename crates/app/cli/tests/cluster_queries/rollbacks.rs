@@ -9,7 +9,10 @@ use contrail_api::{ClaimChoice, ErrorCode, QueryState, SignOnGrant, SignOnOutcom
 use contrail_client::Client;
 use contrail_etcd::{Compare, CompareOp, DeleteOptions, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
+use contrail_store::Gateways;
+use futures::TryStreamExt;
 use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::json;
 use tokio::task::block_in_place;
 
@@ -94,9 +97,20 @@ async fn sign_on_as(
     })
 }
 
-async fn await_ledger(etcd: &Etcd, id: &str) {
-    let receipts = async || etcd.list("/contrail/ledger/").await.unwrap_or_default();
-    let is_stored = async || receipts().await.iter().any(|it| it.value_str().unwrap().contains(id));
+/// `id` is that of a token or a query.
+async fn await_ledger(site: &Site, id: &str) {
+    // The ledger has a query's ID as a number.
+    let id = id
+        .parse::<contrail_engine::QueryId>()
+        .ok()
+        .filter(|_| id.len() > 16)
+        .map_or(id.into(), |query| query.0.to_string());
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    let has_id = async |object: object_store::ObjectMeta| {
+        let text = async { store.get(&object.location).await?.bytes().await };
+        text.await.is_ok_and(|text| String::from_utf8_lossy(&text).contains(&id))
+    };
+    let is_stored = async || store.list(Some(&"ledger".into())).try_any(has_id).await.unwrap();
     eventually("the store has its entry", is_stored).await;
 }
 
@@ -247,7 +261,7 @@ async fn no_query_is_adopted_and_no_token_is_called_unknown_during_a_recovery() 
     site.on(GATEWAYS, TestCluster::resume);
     let done = ended(&site.client, &query).await;
     let ann = site.token_for("ann").await;
-    await_ledger(&etcd, &ann.token.id).await;
+    await_ledger(&site, &ann.token.id).await;
     let (_sender, body) = futures::channel::mpsc::channel::<std::io::Result<Vec<u8>>>(0);
     let url = format!("{}/v1/uploads", site.settings_for(0).nodes[0]);
     let request = trusting(&site).build().unwrap().post(url).bearer_auth(&ann.secret).json(&());
@@ -306,7 +320,7 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
 
     for steps in RESTORE_ORDERS {
         let later = site.token_for("since-the-backup").await.token;
-        await_ledger(&etcd, &later.id).await;
+        await_ledger(&site, &later.id).await;
         let unstored = site.token_for("at-the-last-moment").await.token;
         Snapshot::default().restore(&etcd).await;
         let mut sessions = vec![session.clone()];
@@ -369,7 +383,7 @@ async fn an_acknowledged_query_outlasts_a_rollback_of_all_of_etcd() {
             site.on(&["node-0"], TestCluster::kill);
             site.on(GATEWAYS, TestCluster::start);
         } else {
-            await_ledger(&etcd, &token.token.id).await;
+            await_ledger(&site, &token.token.id).await;
             destroy_machine(&site, 0);
         }
         snapshot.restore(&etcd).await;
@@ -405,5 +419,5 @@ async fn a_query_that_only_a_repeat_has_acknowledged_reaches_the_ledger(
     ];
     etcd.txn(Txn::new().and_then(commit)).await.unwrap();
     assert_eq!(submit().await, id);
-    await_ledger(etcd, &id).await;
+    await_ledger(site, &id).await;
 }

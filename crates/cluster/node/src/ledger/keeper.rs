@@ -1,83 +1,91 @@
-//! Moves the ledger's rounds to the store, enters those that etcd has lost, and deletes the old ones.
+//! Gives etcd the entries that it lacks, and has the ledger compacted.
 //!
-//! A round goes to the store, then a mark does, and then the round is entered in etcd and gets a
-//! *receipt* there. So a rollback is either mended by that entering, or noticed by the mark. The rebuild
-//! that follows enters every round that has no receipt.
-//!
-//! An etcd that was emptied gets nothing until its backup is restored or its loss is accepted, since
-//! `restore` refuses one that has any of the backup's queries.
+//! A rebuild compares every entry with etcd. Apart from that, the first node compares each new entry once,
+//! after it has left a mark: a rollback before the mark is mended by the comparison, and a later one is noticed
+//! by the mark. It compares them all again every ten minutes, since a damaged etcd can lose keys in silence.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use contrail_api::ApiError;
 use contrail_catalog::Catalog;
-use contrail_etcd::{Compare, CompareOp, Etcd, GetOptions, LOST_KEY, Txn, TxnOp};
+use contrail_etcd::{Etcd, Txn};
 use contrail_peers::Roster;
-use contrail_settings::Limits;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
-use object_store::path::Path;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::shares::{self, BytesByUser};
-use super::{Entry, Ledger, RANDOM_BITS, Round};
-use crate::queries::{Retention, restore_jobs};
-use crate::stored::{decode, encode, unavailable};
+use super::compaction::compact;
+use super::index::{Index, fetch};
+use super::objects::Name;
+use super::{Entry, Ledger, Round, Summary, shares};
+use crate::queries::{lost_jobs, restore_jobs};
+use crate::stored::unavailable;
 use crate::tokens::Tokens;
 
-/// The store's folder of rounds.
-const FOLDER: &str = "ledger";
-/// `ROUND`: a [`Receipt`]. Backups have these keys.
-const RECEIPTS: &str = "/contrail/ledger/";
-/// Exists while etcd takes entries. No backup has it, so an etcd that was emptied lacks it.
-const OPEN_KEY: &str = contrail_catalog::LEDGER_OPEN_KEY;
-/// Its value until etcd has been given the store's rounds.
-const BEHIND: &str = "behind";
-/// A random number, by which the node that opens etcd sees that it was not emptied meanwhile.
-const OPENER_KEY: &str = "/contrail/catalog/ledger-opener";
 const STORING_INTERVAL: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
-const PRUNING_INTERVAL: Duration = Duration::from_secs(60);
-/// While some round cannot be read.
-const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// This finds the rounds whose nodes died before their receipts.
-const CATCH_UP_INTERVAL: Duration = Duration::from_secs(600);
+const LISTING_INTERVAL: Duration = Duration::from_secs(4);
+const COMPACTION_INTERVAL: Duration = Duration::from_secs(15);
+const FULL_COMPARISON_INTERVAL: Duration = Duration::from_secs(600);
 const ROUNDS_AT_ONCE: usize = 8;
-const ENTERED_BYTES_AT_ONCE: usize = 2 << 20;
-/// etcd allows 128 operations in a transaction.
-const KEYS_AT_ONCE: usize = 100;
-/// And 1.5 MiB, while a receipt can have an eighth of the bytes of its round.
-const RECEIPTS_AT_ONCE: usize = 32;
-const RECEIPTS_PER_PAGE: i64 = 10_000;
+/// Bounds the memory that entering takes.
+const BATCH_BYTES: usize = 8 << 20;
+const DIVISIONS_AT_ONCE: usize = 100;
 
 pub(crate) struct Keeper {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) catalog: Catalog,
     pub(crate) etcd: Etcd,
     pub(crate) tokens: Arc<Tokens>,
-    pub(crate) limits: Limits,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Receipt {
-    subjects: BTreeSet<String>,
-    bytes: BytesByUser,
-}
-
-/// A condition of every write that enters something.
-pub(crate) fn is_open() -> Compare {
-    Compare::version(OPEN_KEY, CompareOp::Greater, 0)
+/// What a node has learned of the ledger, so that it does nothing twice.
+#[derive(Default)]
+pub(crate) struct Survey {
+    index: Index,
+    /// The live entries that etcd has been found to have, or has been given.
+    compared: HashSet<Summary>,
+    /// Set during a rebuild.
+    keeps_order: bool,
+    has_found_loss: bool,
 }
 
 impl Keeper {
     /// Never returns.
     pub(crate) async fn run(&self, roster: &Roster) {
         tokio::join!(self.keep_storing(), self.keep_entering_own(), self.keep_house(roster));
+    }
+
+    /// Gives etcd every entry of the store that it lacks.
+    pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
+        if !self.open_unless_emptied().await? {
+            return Ok(());
+        }
+        let mut survey = Survey { keeps_order: true, ..Survey::default() };
+        survey.index.refresh(&self.ledger.objects).await?;
+        self.compare(&mut survey).await
+    }
+
+    /// Compares the entries that are new to `survey` with etcd.
+    pub(crate) async fn check_new_entries(&self, survey: &mut Survey) -> Result<(), ApiError> {
+        self.catalog.check_etcd().await.map_err(unavailable)?;
+        survey.index.refresh(&self.ledger.objects).await?;
+        if !survey.next_batches().is_empty() {
+            self.catalog.leave_mark().await.map_err(unavailable)?;
+            self.compare(survey).await?;
+        }
+        Ok(())
+    }
+
+    /// Compacts the ledger, and counts each user's share of it.
+    pub(crate) async fn compact(&self, survey: &mut Survey) -> Result<(), ApiError> {
+        survey.index.refresh(&self.ledger.objects).await?;
+        let outcome = compact(&mut survey.index, &self.ledger.objects).await;
+        let live = survey.index.live();
+        let summaries = HashSet::<_>::from_iter(live.iter().map(|place| &place.line.summary));
+        survey.compared.retain(|summary| summaries.contains(summary));
+        shares::note_count(&self.etcd, &live).await.and(outcome)
     }
 
     /// Stores all that has been added before the call.
@@ -90,81 +98,6 @@ impl Keeper {
                 return Ok(());
             }
         }
-    }
-
-    /// Lets etcd take entries, unless it has lost data and awaits its backup.
-    pub(crate) async fn open(&self) -> Result<(), ApiError> {
-        let opener = rand::random::<u64>().to_string();
-        self.write(Txn::new().and_then([TxnOp::put(OPENER_KEY, &*opener, None)])).await?;
-        self.catalog.check_etcd_now().await.map_err(unavailable)?;
-        let is_whole = [
-            Compare::value(OPENER_KEY, CompareOp::Equal, opener),
-            Compare::version(LOST_KEY, CompareOp::Equal, 0),
-        ];
-        self.write(Txn::new().when(is_whole).and_then([TxnOp::put(OPEN_KEY, BEHIND, None)])).await
-    }
-
-    /// Gives an etcd that is open each round of the store for which it has no receipt.
-    pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
-        if !self.has(OPEN_KEY).await? {
-            self.open_if_older_than_ledger().await?;
-        }
-        self.enter_missing(Retention::of(&self.limits).after_loss()).await
-    }
-
-    /// An etcd that has gone back to before the ledger began was never opened, but it was not emptied.
-    async fn open_if_older_than_ledger(&self) -> Result<(), ApiError> {
-        let oldest_mark = self.catalog.oldest_mark_before_loss().await.map_err(unavailable)?;
-        let Some((unix_milliseconds, has_mark)) = oldest_mark else { return Ok(()) };
-        let name_then = format!("{:016x}", unix_milliseconds << RANDOM_BITS);
-        if self.rounds_without_receipts().await?.first().is_some_and(|first| *first > name_then) {
-            let open = TxnOp::put(OPEN_KEY, BEHIND, None);
-            self.write(Txn::new().when([has_mark]).and_then([open])).await?;
-        }
-        Ok(())
-    }
-
-    async fn enter_missing(&self, retention: Retention) -> Result<(), ApiError> {
-        if !self.has(OPEN_KEY).await? {
-            return Ok(());
-        }
-        let names = self.rounds_without_receipts().await?;
-        let (count, mut changes) = (names.len(), self.enter_stored(names, retention).await?);
-        changes.push(TxnOp::put(OPEN_KEY, if changes.len() < count { BEHIND } else { "" }, None));
-        for some in changes.chunks(RECEIPTS_AT_ONCE) {
-            self.write(Txn::new().when([is_open()]).and_then(some)).await?;
-        }
-        Ok(())
-    }
-
-    /// Takes the entries of all that has expired out of the store, and counts the rest.
-    pub(crate) async fn prune(&self) -> Result<(), ApiError> {
-        let receipts = self.etcd.list_in_pages(RECEIPTS, RECEIPTS_PER_PAGE).await;
-        let (mut keys_by_prefix, mut outdated, mut count) =
-            (HashMap::new(), Vec::new(), BytesByUser::new());
-        for found in receipts.map_err(unavailable)? {
-            // A round whose receipt is damaged is entered again, and so gets a new one.
-            let Ok(Receipt { subjects, bytes }) = decode(&found) else {
-                self.write(Txn::new().and_then([TxnOp::delete(found.key(), None)])).await?;
-                continue;
-            };
-            let left = self.present_among(&subjects, &mut keys_by_prefix).await?;
-            if !left.is_empty() {
-                shares::add_up(&mut count, &bytes);
-            }
-            if left.len() < subjects.len().max(1) {
-                outdated.push((
-                    String::from_utf8_lossy(&found.key()[RECEIPTS.len()..]).into_owned(),
-                    left,
-                ));
-            }
-        }
-        // The oldest first, so that a job's beginning goes before its end.
-        let cuts = stream::iter(outdated).map(|(name, left)| self.cut_down(name, left));
-        // One round that cannot be read, or written in a full store, must not keep the others.
-        let outcomes: Vec<_> = cuts.buffered(ROUNDS_AT_ONCE).collect().await;
-        self.write(Txn::new().and_then([shares::note_count(&count)])).await?;
-        outcomes.into_iter().collect()
     }
 
     async fn keep_storing(&self) {
@@ -189,34 +122,6 @@ impl Keeper {
         }
     }
 
-    /// Only the first node does this.
-    async fn keep_house(&self, roster: &Roster) {
-        let [mut retry_at, mut caught_up_at, mut pruned_at] = [Instant::now(); 3];
-        loop {
-            let chores = async {
-                let Some(open) = self.etcd.get(OPEN_KEY).await.map_err(unavailable)? else {
-                    return if self.has(LOST_KEY).await? { Ok(()) } else { self.open().await };
-                };
-                let is_behind = open.value() == BEHIND.as_bytes() && Instant::now() >= retry_at;
-                if is_behind || caught_up_at.elapsed() > CATCH_UP_INTERVAL {
-                    self.catalog.check_etcd().await.map_err(unavailable)?;
-                    self.enter_missing(Retention::of(&self.limits)).await?;
-                    (caught_up_at, retry_at) = (Instant::now(), Instant::now() + RETRY_INTERVAL);
-                } else if pruned_at.elapsed() > PRUNING_INTERVAL {
-                    pruned_at = Instant::now();
-                    self.prune().await?;
-                }
-                Ok::<(), ApiError>(())
-            };
-            if roster.place_for_duties() == Some(0)
-                && let Err(error) = chores.await
-            {
-                tracing::debug!(%error, "cannot look after the ledger now");
-            }
-            sleep(LOOK_INTERVAL).await;
-        }
-    }
-
     async fn store(&self, round: &Round) -> Result<(), ApiError> {
         let text = match self.ledger.text_of(round).await {
             Ok(text) => text,
@@ -226,23 +131,15 @@ impl Keeper {
                 return Ok(());
             }
         };
-        // A damaged copy of a round that is stored already must not replace it.
-        let name = format!("{:016x}-{:.16}", round.id.0, blake3::hash(&text).to_hex());
         let store_bytes = self.catalog.space().await.map_or(u64::MAX, |space| space.capacity_bytes);
         let entries =
             self.ledger.shares.admit(&self.etcd, store_bytes, Entry::all_in(&text)).await?;
-        if entries.is_empty() {
-            self.ledger.remove(round.id);
-            return Ok(());
-        }
-        self.put(&name, &entries).await?;
-        let has_mark = self.catalog.leave_mark_as_fence().await.map_err(unavailable)?;
-        self.ledger.shares.add(&shares::bytes_of(&entries));
-        if self.has(OPEN_KEY).await? {
-            let receipt = receipt_for(&name, &entries);
-            self.enter(entries, Retention::of(&self.limits)).await?;
-            // An etcd that has just gone back lacks the entries, and a receipt would hide them for good.
-            self.write(Txn::new().when([is_open(), has_mark]).and_then([receipt])).await?;
+        if !entries.is_empty() {
+            let name = Name::numbered(round.id.0);
+            self.catalog.leave_mark().await.map_err(unavailable)?;
+            let text = Vec::from_iter(entries.iter().flat_map(Entry::line));
+            self.ledger.objects.put(&name, text.into()).await?;
+            self.ledger.shares.add(&entries);
         }
         self.ledger.remove(round.id);
         Ok(())
@@ -251,166 +148,138 @@ impl Keeper {
     async fn enter_own(&self, rounds: &[Round]) -> Result<(), ApiError> {
         for round in rounds {
             if let Ok(text) = self.ledger.text_of(round).await
-                && self.has(OPEN_KEY).await?
+                && self.is_open().await?
             {
-                self.enter(Entry::all_in(&text), Retention::of(&self.limits)).await?;
+                self.enter(Entry::all_in(&text)).await?;
             }
         }
         Ok(())
     }
 
-    /// The oldest first.
-    async fn rounds_without_receipts(&self) -> Result<BTreeSet<String>, ApiError> {
-        let listing = self.catalog.answer_store().list(Some(&FOLDER.into()));
-        let names = listing.map_ok(|it| it.location.filename().unwrap_or_default().to_owned());
-        let mut names: BTreeSet<String> = names.try_collect().await.map_err(unavailable)?;
-        let entered = self.names_under(RECEIPTS).await?;
-        names.retain(|name| !entered.contains(name));
-        Ok(names)
-    }
-
-    /// Gives the receipts of the rounds that could be read. One that cannot must not hold up a rebuild.
-    async fn enter_stored(
-        &self,
-        names: BTreeSet<String>,
-        retention: Retention,
-    ) -> Result<Vec<TxnOp>, ApiError> {
-        let read = |name: String| async move {
-            let text = self.get(&name).await;
-            let report =
-                |error: &_| tracing::warn!(%error, "cannot read a round of the ledger yet");
-            Some((name, text.inspect_err(report).ok()?))
-        };
-        let mut rounds = stream::iter(names).map(read).buffered(ROUNDS_AT_ONCE);
-        let (mut receipts, mut entries, mut bytes) = (Vec::new(), Vec::new(), 0);
-        // These come last, so that no job runs again whose end is in a later round.
-        let mut running = HashMap::new();
-        // These need their subjects, which may be in any round.
-        let mut amendments = Vec::new();
-        while let Some(round) = rounds.next().await {
-            let Some((name, text)) = round else { continue };
-            let of_round = Entry::all_in(&text);
-            receipts.push(receipt_for(&name, &of_round));
-            for entry in of_round {
-                match &entry {
-                    Entry::Job(job) if !job.has_ended() => {
-                        _ = running.insert(entry.subject(), entry)
-                    }
-                    Entry::Division(_) | Entry::Demotion(_) => amendments.push(entry),
-                    Entry::Job(_) | Entry::Token(_) => {
-                        running.remove(&entry.subject());
-                        entries.push(entry);
-                    }
-                }
+    /// Only the first node does this.
+    async fn keep_house(&self, roster: &Roster) {
+        let mut survey = Survey::default();
+        let [mut list_at, mut compact_at, mut compare_all_at] = [Instant::now(); 3];
+        loop {
+            sleep(LOOK_INTERVAL).await;
+            if roster.place_for_duties() != Some(0) {
+                survey = Survey::default();
+                continue;
             }
-            bytes += text.len();
-            if bytes >= ENTERED_BYTES_AT_ONCE {
-                self.enter(std::mem::take(&mut entries), retention).await?;
-                bytes = 0;
+            let chores = async {
+                if !self.is_open().await? {
+                    survey.compared.clear();
+                    return self.open().await;
+                }
+                if is_due(&mut compare_all_at, FULL_COMPARISON_INTERVAL) {
+                    survey.compared.clear();
+                }
+                if is_due(&mut list_at, LISTING_INTERVAL) {
+                    self.check_new_entries(&mut survey).await?;
+                } else if is_due(&mut compact_at, COMPACTION_INTERVAL) {
+                    self.compact(&mut survey).await?;
+                }
+                Ok(())
+            };
+            if let Err(error) = chores.await {
+                tracing::debug!(%error, "cannot look after the ledger now");
             }
         }
-        self.enter(entries, retention).await?;
-        self.enter(running.into_values().chain(amendments).collect(), retention).await?;
-        Ok(receipts)
     }
 
-    async fn enter(&self, entries: Vec<Entry>, retention: Retention) -> Result<(), ApiError> {
-        let (mut jobs, mut divisions) = (Vec::new(), Vec::new());
+    async fn compare(&self, survey: &mut Survey) -> Result<(), ApiError> {
+        'again: loop {
+            for batch in survey.next_batches() {
+                let summaries = Vec::from_iter(batch.iter().map(|(_, summary)| summary.clone()));
+                let (entries, has_moved) = fetch(&self.ledger.objects, batch).await?;
+                if has_moved {
+                    survey.index.refresh(&self.ledger.objects).await?;
+                    continue 'again;
+                }
+                self.enter_lost(entries, survey).await?;
+                survey.compared.extend(summaries);
+            }
+            return Ok(());
+        }
+    }
+
+    async fn enter_lost(&self, entries: Vec<Entry>, survey: &mut Survey) -> Result<(), ApiError> {
+        let (mut jobs, mut others) = (Vec::new(), Vec::new());
         for entry in entries {
             match entry {
                 Entry::Job(job) => jobs.push(*job),
-                Entry::Token(token) => self.tokens.restore(&token).await?,
-                Entry::Demotion(demotion) => self.tokens.demote_again(&demotion).await?,
-                Entry::Division(division) => divisions.push(division),
+                other => others.push(other),
             }
         }
-        restore_jobs(&self.etcd, jobs, retention).await?;
-        for some in divisions.chunks(KEYS_AT_ONCE) {
+        // Jobs expire in the order of etcd's revisions. So after a lost one, a rebuild writes all later ones too.
+        if !(survey.keeps_order && survey.has_found_loss) {
+            jobs = lost_jobs(&self.etcd, jobs, survey.keeps_order).await?;
+        }
+        if !jobs.is_empty() {
+            // A job may have expired since the listing. If so, its tombstone came before its removal from etcd.
+            survey.index.refresh(&self.ledger.objects).await?;
+            let expired = survey.index.expired();
+            jobs.retain(|job| !expired.contains(&*job.key()));
+            survey.has_found_loss |= !jobs.is_empty();
+        }
+        others.extend(jobs.into_iter().map(|job| Entry::Job(job.into())));
+        self.enter(others).await
+    }
+
+    /// Does nothing where etcd knows as much as the entry, or more.
+    async fn enter(&self, entries: Vec<Entry>) -> Result<(), ApiError> {
+        let (mut jobs, mut tokens, mut divisions, mut demotions) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for entry in entries {
+            match entry {
+                Entry::Job(job) => jobs.push(*job),
+                Entry::Token(token) => tokens.push(*token),
+                Entry::Demotion(demotion) => demotions.push(demotion),
+                Entry::Division(division) => divisions.push(division),
+                Entry::Tombstone { .. } => {}
+            }
+        }
+        self.tokens.restore(tokens).await?;
+        restore_jobs(&self.etcd, jobs).await?;
+        for demotion in &demotions {
+            self.tokens.demote_again(demotion).await?;
+        }
+        for some in divisions.chunks(DIVISIONS_AT_ONCE) {
             try_join_all(some.iter().map(|division| division.enter(&self.etcd))).await?;
         }
         Ok(())
     }
 
-    /// Leaves a round only the entries of these subjects.
-    async fn cut_down(&self, name: String, left: BTreeSet<String>) -> Result<(), ApiError> {
-        // An etcd that has gone back since the receipt was read lacks the subjects for that reason.
-        let key = format!("{RECEIPTS}{name}");
-        if !self.has(&key).await? {
-            return Ok(());
-        }
-        let outcome = match left.is_empty() {
-            true => self.catalog.answer_store().delete(&path_of(&name)).await.map(|()| None),
-            false => self.get(&name).await.map(Some),
-        };
-        let change = match outcome {
-            Ok(Some(text)) => {
-                let mut entries = Entry::all_in(&text);
-                entries.retain(|entry| left.contains(&entry.subject()));
-                self.put(&name, &entries).await?;
-                receipt_for(&name, &entries)
-            }
-            Ok(None) | Err(object_store::Error::NotFound { .. }) => TxnOp::delete(&*key, None),
-            Err(error) => return Err(unavailable(error)),
-        };
-        self.write(
-            Txn::new().when([Compare::version(key, CompareOp::Greater, 0)]).and_then([change]),
-        )
-        .await
-    }
-
-    async fn get(&self, name: &str) -> object_store::Result<Bytes> {
-        self.catalog.answer_store().get(&path_of(name)).await?.bytes().await
-    }
-
-    async fn put(&self, name: &str, entries: &[Entry]) -> Result<(), ApiError> {
-        let (store, text) = (self.catalog.owed_answer_store(), Entry::text_of(entries));
-        store.put(&path_of(name), text.into()).await.map(drop).map_err(unavailable)
-    }
-
-    /// `listed` keeps the names below each prefix that has been read.
-    async fn present_among(
-        &self,
-        keys: &BTreeSet<String>,
-        listed: &mut HashMap<String, HashSet<String>>,
-    ) -> Result<BTreeSet<String>, ApiError> {
-        let mut present = BTreeSet::new();
-        for key in keys {
-            let Some((prefix, name)) = key.rsplit_once('/') else { continue };
-            if !listed.contains_key(prefix) {
-                listed.insert(prefix.into(), self.names_under(&format!("{prefix}/")).await?);
-            }
-            present.extend(listed[prefix].contains(name).then(|| key.clone()));
-        }
-        Ok(present)
-    }
-
-    async fn names_under(&self, prefix: &str) -> Result<HashSet<String>, ApiError> {
-        let keys = self.etcd.range(prefix, GetOptions::new().with_prefix().with_keys_only()).await;
-        let keys = keys.map_err(unavailable)?.take_kvs();
-        Ok(keys
-            .iter()
-            .map(|it| String::from_utf8_lossy(&it.key()[prefix.len()..]).into())
-            .collect())
-    }
-
-    async fn has(&self, key: &str) -> Result<bool, ApiError> {
-        Ok(self.etcd.get(key).await.map_err(unavailable)?.is_some())
-    }
-
-    async fn write(&self, change: Txn) -> Result<(), ApiError> {
+    pub(super) async fn write(&self, change: Txn) -> Result<(), ApiError> {
         self.etcd.txn(change).await.map(drop).map_err(unavailable)
     }
 }
 
-fn path_of(round: &str) -> Path {
-    Path::from_iter([FOLDER, round])
+impl Survey {
+    /// The live entries that have not been compared, in the order in which they are entered.
+    fn next_batches(&self) -> Vec<Vec<(Name, Summary)>> {
+        let mut due = self.index.live();
+        due.retain(|place| !self.compared.contains(&place.line.summary));
+        due.sort_by_key(|place| (place.line.summary.stage, place.line.summary.unix_milliseconds));
+        let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), BATCH_BYTES);
+        for place in due {
+            if bytes >= BATCH_BYTES {
+                batches.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += place.line.bytes;
+            let batch = batches.last_mut().expect("there is one with room");
+            batch.push((place.object.clone(), place.line.summary.clone()));
+        }
+        batches
+    }
 }
 
-fn receipt_for(round: &str, entries: &[Entry]) -> TxnOp {
-    let subjects = BTreeSet::from_iter(entries.iter().map(Entry::subject));
-    TxnOp::put(
-        format!("{RECEIPTS}{round}"),
-        encode(&Receipt { subjects, bytes: shares::bytes_of(entries) }),
-        None,
-    )
+/// If the time has come, sets the next one.
+fn is_due(at: &mut Instant, interval: Duration) -> bool {
+    let is_due = Instant::now() >= *at;
+    if is_due {
+        *at = Instant::now() + interval;
+    }
+    is_due
 }

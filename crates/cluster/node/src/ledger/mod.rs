@@ -4,32 +4,43 @@
 //! No reply may wait for the store. So once etcd has a change, and before it is acknowledged, its
 //! [`Entry`] goes to the node's disk. Within seconds the [`Keeper`] moves it to the store.
 //!
-//! Entering an entry in etcd again is always harmless: it does nothing if etcd knows as much or more, or
-//! if its subject has expired. So no entry needs to be entered exactly once, or in order.
+//! Entering an entry in etcd again is always harmless: it does nothing if etcd knows as much or more. So no
+//! entry needs to be entered exactly once. An entry leaves the ledger only when a later one replaces it, or
+//! when its subject expires, and never because etcd lacks the subject.
 
+mod compaction;
+mod entry;
+mod gate;
+mod index;
 mod keeper;
+mod objects;
 mod shares;
 
 use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use contrail_api::ApiError;
 use moka::sync::Cache;
-use serde::{Deserialize, Serialize};
+use object_store::ObjectStore;
 use tokio::time::timeout;
 
-pub(crate) use self::keeper::{Keeper, is_open};
+pub(crate) use self::entry::{Entry, Stage, Summary};
+pub(crate) use self::gate::is_open;
+pub(crate) use self::keeper::Keeper;
+#[cfg(test)]
+pub(crate) use self::keeper::Survey;
+use self::objects::{Name, Objects};
 use self::shares::Shares;
 use crate::access::REMEMBERED_MAX;
-use crate::queries::{DivisionEntry, JobEntry, unix_milliseconds};
-use crate::spool::{RoundId, Spool, line_of, sound_lines};
+use crate::queries::unix_milliseconds;
+use crate::spool::{RoundId, Spool, line_of};
 use crate::stored::encode;
-use crate::tokens::{Demotion, TokenEntry};
 
-/// A round is one object, which is written again when some of its subjects have expired.
+/// A round is one object.
 const ROUND_BYTES: usize = 256 << 10;
 /// These reach the store even if the disk fails. Further ones wait on the disk alone.
 const ROUNDS_IN_MEMORY_MAX: usize = 16;
@@ -39,17 +50,9 @@ const WAITING_ROUNDS_MAX: usize = 4096;
 const RANDOM_BITS: u32 = 20;
 const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub(crate) enum Entry {
-    Job(Box<JobEntry>),
-    Token(Box<TokenEntry>),
-    Division(DivisionEntry),
-    Demotion(Demotion),
-}
-
 /// This node's entries, on their way to the store.
 pub(crate) struct Ledger {
+    objects: Objects,
     spool: Spool,
     rounds: Mutex<Rounds>,
     shares: Shares,
@@ -72,11 +75,12 @@ struct Round {
 }
 
 impl Ledger {
-    pub(crate) fn open(folder: PathBuf) -> Ledger {
+    pub(crate) fn open(store: Arc<dyn ObjectStore>, folder: PathBuf) -> Ledger {
         let (spool, mut inherited) = Spool::open(folder);
         inherited.sort();
         let closed = inherited.into_iter().map(|id| Round { id, text: None }).collect();
         Ledger {
+            objects: Objects(store),
             spool,
             rounds: Mutex::new(Rounds { open: None, closed }),
             shares: Shares::default(),
@@ -95,6 +99,14 @@ impl Ledger {
         if self.repeats.entry(blake3::hash(&encode(&entry))).or_default().is_fresh() {
             self.add(entry).await;
         }
+    }
+
+    /// Makes all entries of these subjects void. Call it before they are removed from etcd, or they come back.
+    pub(crate) async fn expire(&self, subjects: Vec<String>) -> Result<(), ApiError> {
+        let unix_seconds = unix_milliseconds() / 1000;
+        let tombstone = |subject| Entry::Tombstone { subject, unix_seconds }.line();
+        let text = Vec::from_iter(subjects.into_iter().flat_map(tombstone));
+        if text.is_empty() { Ok(()) } else { self.objects.put(&Name::new(), text.into()).await }
     }
 
     fn append(&self, json: &[u8]) {
@@ -162,34 +174,5 @@ impl Ledger {
         let Rounds { open, closed } = &*self.rounds.lock().unwrap();
         let newest = [closed.back().map(|round| round.id), open.as_ref().map(|(id, _)| *id)];
         newest.into_iter().flatten().for_each(|id| self.spool.sync(id));
-    }
-}
-
-impl Entry {
-    /// Less those whose lines are damaged.
-    fn all_in(text: &[u8]) -> Vec<Entry> {
-        sound_lines(text).flat_map(serde_json::from_str).collect()
-    }
-
-    fn text_of(entries: &[Entry]) -> Vec<u8> {
-        entries.iter().flat_map(|entry| line_of(&encode(entry))).collect()
-    }
-
-    /// The user whose share it takes. An administrator has none.
-    fn payer(&self) -> Option<&str> {
-        match self {
-            Entry::Job(job) => job.payer(),
-            Entry::Token(_) | Entry::Division(_) | Entry::Demotion(_) => None,
-        }
-    }
-
-    /// The key in etcd that exists until the entry is no longer needed.
-    fn subject(&self) -> String {
-        match self {
-            Entry::Job(job) => job.key(),
-            Entry::Token(token) => token.key(),
-            Entry::Division(division) => division.key(),
-            Entry::Demotion(demotion) => demotion.key(),
-        }
     }
 }

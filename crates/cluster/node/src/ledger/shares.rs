@@ -1,14 +1,15 @@
 //! Each user's share of the store's room for the ledger. Entries beyond it are not stored.
 //!
-//! The first node counts all receipts every minute, and each node adds what it has stored since.
+//! The first node counts the live entries after each compaction, and each node adds what it has stored since.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use contrail_api::ApiError;
-use contrail_etcd::{Etcd, KeyValue, TxnOp};
+use contrail_etcd::{Etcd, KeyValue, Txn, TxnOp};
 
 use super::Entry;
+use super::index::Place;
 use crate::stored::{encode, unavailable};
 
 /// [`BytesByUser`], as last counted.
@@ -16,7 +17,7 @@ const COUNT_KEY: &str = "/contrail/catalog/ledger-bytes";
 /// No user's entries take more than one part in this many of the store.
 const STORE_DIVISOR: u64 = 50;
 
-pub(super) type BytesByUser = BTreeMap<String, u64>;
+type BytesByUser = BTreeMap<String, u64>;
 
 /// The revision of the count, and the count with this node's additions.
 #[derive(Default)]
@@ -38,27 +39,30 @@ impl Shares {
         }
         let has_room =
             |user: &str| used.get(user).is_none_or(|&bytes| bytes < store_bytes / STORE_DIVISOR);
-        entries.retain(|entry| entry.payer().is_none_or(has_room));
+        entries.retain(|entry| entry.summary().payer.as_deref().is_none_or(has_room));
         Ok(entries)
     }
 
-    pub(super) fn add(&self, stored: &BytesByUser) {
-        add_up(&mut self.0.lock().unwrap().1, stored);
+    pub(super) fn add(&self, stored: &[Entry]) {
+        let used = &mut self.0.lock().unwrap().1;
+        for (entry, user) in stored.iter().filter_map(|it| Some((it, it.summary().payer?))) {
+            *used.entry(user).or_default() += encode(entry).len() as u64;
+        }
     }
 }
 
-pub(super) fn bytes_of(entries: &[Entry]) -> BytesByUser {
-    let mut bytes = BytesByUser::new();
-    for (entry, user) in entries.iter().filter_map(|entry| Some((entry, entry.payer()?))) {
-        *bytes.entry(user.into()).or_default() += encode(entry).len() as u64;
+/// Writes nothing if the count has not changed.
+pub(super) async fn note_count(etcd: &Etcd, live: &[Place<'_>]) -> Result<(), ApiError> {
+    let mut count = BytesByUser::new();
+    for Place { line, .. } in live {
+        if let Some(user) = &line.summary.payer {
+            *count.entry(user.clone()).or_default() += line.bytes as u64;
+        }
     }
-    bytes
-}
-
-pub(super) fn add_up(total: &mut BytesByUser, more: &BytesByUser) {
-    more.iter().for_each(|(user, bytes)| *total.entry(user.clone()).or_default() += bytes);
-}
-
-pub(super) fn note_count(count: &BytesByUser) -> TxnOp {
-    TxnOp::put(COUNT_KEY, encode(count), None)
+    let noted = etcd.get(COUNT_KEY).await.map_err(unavailable)?;
+    if noted.and_then(|it| it.json::<BytesByUser>().ok()).unwrap_or_default() != count {
+        let note = Txn::new().and_then([TxnOp::put(COUNT_KEY, encode(&count), None)]);
+        etcd.txn(note).await.map_err(unavailable)?;
+    }
+    Ok(())
 }

@@ -11,16 +11,16 @@ use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Peer, PeerId};
 use contrail_query::{Policy, Query, Range};
 use contrail_recording::RecordingId;
-use contrail_settings::{Durability, NodeSettings, SPACE_REPORTS_PREFIX, Secret, SpaceReport};
+use contrail_settings::{Durability, SPACE_REPORTS_PREFIX, Secret, SpaceReport};
 use futures::StreamExt;
-use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 
 use super::query_store::{Ownership, QueryStore, StoredAnswer, idempotency_key};
 use super::record::{Job, Question, Record, new_id};
 use super::sinks::Division;
 use super::state::{Outcome, summary_of_no_rows};
-use crate::ledger::{Keeper, Ledger};
+use crate::ledger::{Keeper, Ledger, Survey};
 use crate::metrics::QueryMetrics;
 use crate::sign_on::{Identity, Membership};
 use crate::tokens::Tokens;
@@ -48,17 +48,11 @@ impl Node {
     async fn start(cluster: Arc<TestCluster>, store: Arc<InMemory>) -> Node {
         let (etcd, settings) = (connect(&cluster).await, cluster.node_settings(0).unwrap());
         let catalog = Catalog::new(etcd.clone(), store.clone(), Durability::Vouched);
-        let ledger = Arc::new(Ledger::open(settings.data.join("ledger")));
+        let ledger = Arc::new(Ledger::open(store.clone(), settings.data.join("ledger")));
         let tokens = Tokens::new(etcd.clone(), catalog.clone(), ledger.clone(), &settings).into();
         let query_store = QueryStore::new(etcd.clone(), QueryMetrics::default().failed);
-        let (query_store, NodeSettings { limits, .. }) =
-            (query_store.with_ledger(ledger.clone()), settings);
-        Node {
-            cluster,
-            store,
-            query_store,
-            keeper: Keeper { ledger, catalog, etcd, tokens, limits },
-        }
+        let query_store = query_store.with_ledger(ledger.clone());
+        Node { cluster, store, query_store, keeper: Keeper { ledger, catalog, etcd, tokens } }
     }
 
     async fn open(&self) {
@@ -120,7 +114,27 @@ impl Node {
     }
 
     async fn expire(&self, id: QueryId) {
-        self.query_store.forget(&[self.query_store.read(id).await.unwrap()]).await.unwrap();
+        let expired = [self.query_store.read(id).await.unwrap()];
+        self.query_store.expire_in_ledger(&expired).await.unwrap();
+        self.query_store.forget(&expired).await.unwrap();
+    }
+
+    /// All that the first node does now and then.
+    async fn keep_house(&self) {
+        let survey = &mut Survey::default();
+        self.keeper.compact(survey).await.unwrap();
+        eventually(async || self.keeper.catalog.check_etcd_now().await.is_ok()).await;
+        self.keeper.check_new_entries(survey).await.unwrap();
+    }
+
+    /// The text of each of the ledger's objects.
+    async fn stored(&self) -> Vec<String> {
+        let mut texts = Vec::new();
+        for object in self.store.list(Some(&"ledger".into())).collect::<Vec<_>>().await {
+            let object = self.store.get(&object.unwrap().location).await.unwrap();
+            texts.push(String::from_utf8(object.bytes().await.unwrap().into()).unwrap());
+        }
+        texts
     }
 
     async fn state(&self, id: QueryId) -> Result<QueryState, ErrorCode> {
@@ -176,6 +190,7 @@ async fn a_query_that_never_reached_the_store_comes_back_from_its_nodes_disk() {
     killed.roll_back(&snapshot).await;
     let node = Node::start(killed.cluster, killed.store).await;
     node.keeper.store_waiting().await.unwrap();
+    node.keep_house().await;
     assert_eq!(node.state(id).await, Ok(QueryState::Running));
 }
 
@@ -192,28 +207,62 @@ async fn a_token_that_a_revocation_of_its_user_has_missed_comes_back_revoked() {
     let (missed, unrelated) = (issue("leaver", "bob").await, issue("script", "cy").await);
     node.roll_back(&snapshot).await;
     tokens.revoke(&known).await.unwrap();
-    eventually(async || node.keeper.store_waiting().await.is_ok()).await;
+    node.keeper.store_waiting().await.unwrap();
+    node.keep_house().await;
     let listed = tokens.list().await.unwrap();
     let is_revoked = |id: String| listed.iter().find(|token| token.id == id).unwrap().revoked;
     assert_eq!([missed, unrelated].map(is_revoked), [true, false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_expired_query_stays_gone_and_a_round_goes_with_its_last_query() {
-    let mut node = Node::of_new_cluster().await;
-    node.keeper.limits.queries_kept = 1;
+async fn an_expired_query_stays_gone_and_leaves_the_store() {
+    let node = Node::of_new_cluster().await;
     let old = node.answer(&node.ask("old").await).await;
     let new = node.answer(&node.ask("new").await).await;
     node.expire(old).await;
     node.keeper.store_waiting().await.unwrap();
+    node.keeper.catch_up().await.unwrap();
     assert_eq!(node.state(old).await, Err(ErrorCode::UnknownQuery));
 
-    node.keeper.prune().await.unwrap();
-    assert_eq!(node.store.list(Some(&"ledger".into())).count().await, 1);
+    let stored_records = async || node.stored().await.concat().matches(r#""record""#).count();
+    node.keep_house().await;
+    assert_eq!((node.stored().await.len(), stored_records().await), (1, 1));
+    assert_eq!(node.state(old).await, Err(ErrorCode::UnknownQuery));
     node.expire(new).await;
-    node.keeper.prune().await.unwrap();
-    assert_eq!(node.store.list(Some(&"ledger".into())).count().await, 0);
-    assert!(node.keeper.etcd.list("/contrail/ledger/").await.unwrap().is_empty());
+    node.keep_house().await;
+    assert_eq!(stored_records().await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_damaged_etcd_loses_in_silence_stays_in_the_store_and_comes_back() {
+    let node = Node::of_new_cluster().await;
+    let (tokens, query) = (&node.keeper.tokens, node.answer(&node.ask("key").await).await);
+    let issue = async |user: &str| {
+        tokens.issue(NewToken { user: user.into(), ..NewToken::default() }, user).await.unwrap()
+    };
+    let (valid, revoked) = (issue("ann").await, issue("bob").await);
+    eventually(async || !tokens.revoke(&revoked.token.id).await.unwrap().pending).await;
+    node.keeper.store_waiting().await.unwrap();
+    for is_rebuild in [false, true] {
+        node.keep_house().await;
+        for lost in [&valid, &revoked] {
+            node.write(TxnOp::delete(format!("/contrail/tokens/{}", lost.token.id), None)).await;
+        }
+        node.write(TxnOp::delete(format!("/contrail/queries/{query}"), None)).await;
+        node.write(TxnOp::put(contrail_catalog::TOKENS_VERSION_KEY, "", None)).await;
+        // It has never seen the revocation.
+        let other = Node::start(node.cluster.clone(), node.store.clone()).await;
+        other.keeper.compact(&mut Survey::default()).await.unwrap();
+        match is_rebuild {
+            true => other.keeper.catch_up().await.unwrap(),
+            false => other.keep_house().await,
+        }
+        assert_eq!(other.state(query).await, Ok(QueryState::Done));
+        let check =
+            async |secret: &str| other.keeper.tokens.check_afresh(&Secret::new(secret)).await;
+        check(&valid.secret).await.unwrap();
+        assert!(check(&revoked.secret).await.unwrap_err().message.contains("has revoked"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -225,7 +274,7 @@ async fn a_query_that_has_expired_does_not_run_again_though_its_beginning_shared
     node.cancel(cancelled).await;
     node.keeper.store_waiting().await.unwrap();
     node.expire(cancelled).await;
-    node.keeper.prune().await.unwrap();
+    node.keep_house().await;
     node.roll_back(&snapshot).await;
     node.keeper.catch_up().await.unwrap();
     assert_eq!(node.state(kept).await, Ok(QueryState::Running));
@@ -234,8 +283,7 @@ async fn a_query_that_has_expired_does_not_run_again_though_its_beginning_shared
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_that_ends_before_older_ones_come_back_displaces_none_and_expires_last() {
-    let mut node = Node::of_new_cluster().await;
-    node.keeper.limits.queries_kept = 1;
+    let node = Node::of_new_cluster().await;
     let snapshot = node.snapshot().await;
     let old = node.answer(&node.ask("old").await).await;
     node.keeper.store_waiting().await.unwrap();

@@ -93,7 +93,7 @@ use self::links::WaitingLinks;
 pub(crate) use self::local::LocalQueries;
 use self::quarantine::Quarantine;
 pub(crate) use self::query_store::{
-    DivisionEntry, JobEntry, PAGE_MEMORY_BYTES, Retention, restore_jobs, unknown_query,
+    DivisionEntry, JobEntry, PAGE_MEMORY_BYTES, lost_jobs, restore_jobs, unknown_query,
 };
 use self::query_store::{QuerySnapshot, QueryStore};
 use self::quick::QuickMemory;

@@ -35,6 +35,8 @@ const STAND_IN_HEAD_START: Duration = Duration::from_secs(2);
 const ADOPTIONS_AT_ONCE: usize = 8;
 const EXPIRY_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const EXPIRIES_AT_ONCE: usize = 16;
+/// Their tombstones are one object of the ledger.
+const EXPIRIES_PER_WRITE: usize = 500;
 /// Leftovers are deleted in the round after the one that finds them, when their coordinator has stopped.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// Between the rounds in which owed answers are looked for.
@@ -130,7 +132,7 @@ impl Queries {
         let horizon = calendar.turn().await?;
         let kept = self.parts.limits.queries_kept;
         let expired = self.query_store.expired(horizon, kept).await?;
-        for batch in expired.chunks(RECORDS_PER_READ) {
+        for batch in expired.chunks(EXPIRIES_PER_WRITE) {
             self.forget(batch).await?;
         }
         let strays = self.query_store.expired_strays(horizon).await?;
@@ -138,7 +140,7 @@ impl Queries {
         Ok(())
     }
 
-    /// A stray is kept for a whole retention, since a later backup may yet bring its query back.
+    /// A stray is kept for a whole retention, by when its query would have expired in any case.
     async fn find_strays(&self) -> Result<(), ApiError> {
         let stored = PartStore::queries_in(&*self.parts.catalog.answer_store()).await;
         self.query_store.note_strays(stored.map_err(unavailable)?).await
@@ -155,7 +157,8 @@ impl Queries {
         self.query_store.forget_stray(id).await
     }
 
-    /// The parts go first: if we stop halfway, the entries are there for the next round to find.
+    /// The parts go first, which makes room in a full store, and etcd's keys last. So if we stop halfway, the
+    /// next round finds the queries again.
     async fn forget(&self, ids: &[QueryId]) -> Result<(), ApiError> {
         let delete_objects = async |snapshot: QuerySnapshot| {
             let id = snapshot.id;
@@ -165,7 +168,6 @@ impl Queries {
             let part_store = self.part_store(id);
             let outcome = tokio::select! {
                 biased;
-                // Quick queries need no store, and must not wait behind each request's deadline.
                 () = self.parts.health.persists(&[HealthCondition::NoStore], Duration::ZERO) => return None,
                 outcome = part_store.delete() => outcome,
             };
@@ -175,11 +177,20 @@ impl Queries {
             }
             Some(snapshot)
         };
-        let mut ended = self.query_store.read_records(ids).await?;
-        ended.retain(|snapshot| !snapshot.record.state.needs_coordinator());
-        self.check_etcd().await?;
-        let emptied = join_all(ended.into_iter().map(delete_objects)).await;
-        self.query_store.forget(&Vec::from_iter(emptied.into_iter().flatten())).await
+        let mut emptied = Vec::new();
+        for some in ids.chunks(RECORDS_PER_READ) {
+            let mut ended = self.query_store.read_records(some).await?;
+            ended.retain(|snapshot| !snapshot.record.state.needs_coordinator());
+            self.check_etcd().await?;
+            emptied.extend(
+                join_all(ended.into_iter().map(delete_objects)).await.into_iter().flatten(),
+            );
+        }
+        self.query_store.expire_in_ledger(&emptied).await?;
+        for some in emptied.chunks(RECORDS_PER_READ) {
+            self.query_store.forget(some).await?;
+        }
+        Ok(())
     }
 
     /// `noticed` has the leftovers that the round before found.

@@ -5,11 +5,16 @@ use std::time::Instant;
 use contrail_api::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Tokens, key};
-use crate::ledger;
+use super::{Entry, TableCopy, Tokens, key};
+use crate::ledger::{self, Stage, Summary};
 use crate::queries::unix_milliseconds;
 use crate::sign_on::Membership;
 use crate::stored::unavailable;
+
+/// A token's entry stays so long after its expiry, in case some clock is wrong.
+const KEPT_FOR_SECONDS: u64 = 7 * 86_400;
+/// A demotion goes with its token's entry. This is for one whose token is older than the ledger.
+const DEMOTION_KEPT_FOR_SECONDS: u64 = 366 * 86_400;
 
 /// A token as it was issued.
 #[derive(Serialize, Deserialize)]
@@ -34,15 +39,27 @@ impl Tokens {
         self.ledger.add(ledger::Entry::Token(issued.into())).await;
     }
 
-    /// Enters a token that etcd has lost. Any revocation in the store overrides it, as it does a backup's.
-    pub(crate) async fn restore(&self, lost: &TokenEntry) -> Result<(), ApiError> {
-        let (entry, copy) = (&lost.entry, self.copy_as_of(Instant::now()).await?);
-        if entry.why_ended().is_some() || copy.by_id.contains_key(&entry.token.id) {
+    /// Enters those of the tokens that etcd has lost.
+    pub(crate) async fn restore(&self, mut tokens: Vec<TokenEntry>) -> Result<(), ApiError> {
+        if tokens.is_empty() {
             return Ok(());
         }
+        let copy = self.copy_as_of(Instant::now()).await?;
+        tokens.retain(|token| !copy.by_id.contains_key(&token.entry.token.id));
+        if !tokens.is_empty() {
+            // An entry does not tell whether its token has been revoked since.
+            self.catalog.restore_revocations().await.map_err(unavailable)?;
+        }
+        for lost in &tokens {
+            self.restore_one(lost, &copy).await?;
+        }
+        Ok(())
+    }
+
+    async fn restore_one(&self, lost: &TokenEntry, copy: &TableCopy) -> Result<(), ApiError> {
+        let mut entry = lost.entry.clone();
         // Nothing is left with which to ask the provider. But a revocation must still find the session's work.
-        let mut entry = entry.clone();
-        if entry.token.signed_on {
+        if entry.token.signed_on && entry.why_ended().is_none() {
             entry.sign_out();
             entry.was_lost = true;
         }
@@ -105,13 +122,27 @@ impl Tokens {
 }
 
 impl TokenEntry {
-    pub(crate) fn key(&self) -> String {
-        key(&self.entry.token.id)
+    pub(crate) fn summary(&self) -> Summary {
+        let token = &self.entry.token;
+        let expiry = token.expires_unix_seconds.map(|at| at.saturating_add(KEPT_FOR_SECONDS));
+        Summary {
+            subject: key(&token.id),
+            version: vec![token.revoked.into(), self.entry.stops_work().into()],
+            unix_milliseconds: self.issued_unix_milliseconds,
+            expires_unix_seconds: expiry,
+            ..Summary::default()
+        }
     }
 }
 
 impl Demotion {
-    pub(crate) fn key(&self) -> String {
-        key(&self.token)
+    pub(crate) fn summary(&self) -> Summary {
+        Summary {
+            subject: key(&self.token),
+            stage: Stage::Amendment,
+            version: vec![self.unix_milliseconds],
+            expires_unix_seconds: Some(self.unix_milliseconds / 1000 + DEMOTION_KEPT_FOR_SECONDS),
+            ..Summary::default()
+        }
     }
 }

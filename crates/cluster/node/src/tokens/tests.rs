@@ -25,7 +25,8 @@ fn tokens_with_store(cluster: &TestCluster, etcd: Etcd, store: Arc<dyn ObjectSto
 }
 
 fn tokens_on(etcd: Etcd, catalog: Catalog, settings: &NodeSettings) -> Tokens {
-    Tokens::new(etcd, catalog, Ledger::open(settings.data.join("ledger")).into(), settings)
+    let ledger = Ledger::open(Arc::new(InMemory::new()), settings.data.join("ledger"));
+    Tokens::new(etcd, catalog, ledger.into(), settings)
 }
 
 fn another_node(cluster: &TestCluster, tokens: &Tokens) -> Tokens {

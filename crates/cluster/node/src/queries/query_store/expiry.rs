@@ -9,14 +9,15 @@ use contrail_engine::QueryId;
 use contrail_etcd::{GetOptions, SortOrder, SortTarget, Txn, TxnOp};
 
 use super::keys::{
-    ANSWERS, DIVISIONS, ENDED, ENDED_LINKS, LEFTOVERS, MARKS, QUERIES, STRAYS, answer_sizes_prefix,
-    ended_prefix, id_in, key, large_prefix, past_links_prefix, trace_name,
+    ANSWERS, DIVISIONS, ENDED, ENDED_LINKS, LEFTOVERS, MARKS, QUERIES, RUNNING, STRAYS,
+    answer_sizes_prefix, ended_prefix, id_in, key, large_prefix, past_links_prefix, trace_name,
 };
-use super::{QuerySnapshot, QueryStore, found, free_key};
+use super::{QuerySnapshot, QueryStore, free_key};
 use crate::stored::unavailable;
 
 /// How many ended queries one round of expiry compares.
 const ENDED_READ_MAX: i64 = 100_000;
+const KEYS_PER_PAGE: i64 = 10_000;
 const LEFTOVERS_READ_MAX: i64 = 10_000;
 /// Within etcd's limit on the operations of a transaction.
 const STRAYS_PER_WRITE: usize = 120;
@@ -71,15 +72,18 @@ impl QueryStore {
         self.txn(Txn::new().and_then([TxnOp::delete(key(LEFTOVERS, id), None)])).await.map(drop)
     }
 
-    /// Notes those of `stored` that are no saved query, and were not noted before.
+    /// Notes those of `stored` that are no saved query, and were not noted before. A query that changes its
+    /// state just then may be noted too, which does no harm.
     pub(in crate::queries) async fn note_strays(
         &self,
         stored: Vec<QueryId>,
     ) -> Result<(), ApiError> {
-        let keys = || Some(GetOptions::new().with_prefix().with_keys_only());
-        let gets = [QUERIES, STRAYS].map(|prefix| TxnOp::get(prefix, keys()));
-        let entries = found::<2>(&self.txn(Txn::new().and_then(gets)).await?);
-        let known: HashSet<QueryId> = entries.iter().flatten().flat_map(id_in).collect();
+        // Not the records, since etcd loads every value even for a list of keys.
+        let mut known = HashSet::<QueryId>::new();
+        for prefix in [RUNNING, ENDED, ENDED_LINKS, STRAYS] {
+            let entries = self.etcd.list_in_pages(prefix, KEYS_PER_PAGE).await;
+            known.extend(entries.map_err(unavailable)?.iter().flat_map(id_in));
+        }
         let puts = stored.into_iter().filter(|id| !known.contains(id));
         let puts = Vec::from_iter(puts.map(|id| TxnOp::put(key(STRAYS, id), "", None)));
         for batch in puts.chunks(STRAYS_PER_WRITE) {

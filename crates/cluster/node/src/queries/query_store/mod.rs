@@ -32,7 +32,7 @@ use self::keys::{
 };
 pub(super) use self::keys::{idempotency_key, link_key, trace_name};
 pub(super) use self::ownership::Ownership;
-pub(crate) use self::restoring::{DivisionEntry, JobEntry, Retention, restore_jobs};
+pub(crate) use self::restoring::{DivisionEntry, JobEntry, lost_jobs, restore_jobs};
 use super::failures::{Advance, FailureHistory};
 use super::record::{Job, Record, Share};
 use super::state::State;

@@ -1,27 +1,30 @@
 //! What the [ledger](crate::ledger) keeps of a job, and how an etcd that has lost it gets it back.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
-use contrail_etcd::{Compare, CompareOp, Etcd, GetOptions, SortOrder, SortTarget, Txn, TxnOp};
-use contrail_settings::Limits;
+use contrail_etcd::{Compare, CompareOp, Etcd, Txn, TxnOp};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::keys::{DIVISIONS, QUERIES, ended_prefix, id_in, key, large_prefix};
+use super::keys::{DIVISIONS, QUERIES, ended_prefix, key, large_prefix};
 use super::{
     QuerySnapshot, QueryStore, RECORDS_PER_READ, StoredAnswer, disown, end, is_large, put_answer,
     start,
 };
-use crate::ledger::{self, Entry};
+use crate::ledger::{self, Entry, Stage, Summary};
 use crate::metrics::QueryMetrics;
-use crate::queries::record::{Job, Record, unix_milliseconds};
+use crate::queries::record::{Job, Record};
 use crate::queries::sinks::Division;
 use crate::queries::{CONFLICTS_MAX, contended};
 use crate::stored::{decode, encode, unavailable};
+
+/// So many reads of [`RECORDS_PER_READ`] records are under way at once.
+const READS_AT_ONCE: usize = 4;
+const JOBS_AT_ONCE: usize = 100;
 
 /// A job as one change left it.
 #[derive(Serialize, Deserialize)]
@@ -40,53 +43,45 @@ pub(crate) struct DivisionEntry {
     division: Division,
 }
 
-/// Tells a job that has expired from one that etcd has lost.
-#[derive(Clone, Copy)]
-pub(crate) struct Retention {
-    milliseconds: u64,
-    /// A job has expired once so many more have ended.
-    count: u64,
-    /// Then etcd's revisions do not say which jobs ended last, and must be put in order again.
-    is_after_loss: bool,
-}
-
-/// Brings each job up to its furthest entry, unless it has expired.
-pub(crate) async fn restore_jobs(
+/// The entries that know more than etcd does. With `and_later`, also all that are to expire after one of those.
+pub(crate) async fn lost_jobs(
     etcd: &Etcd,
     mut entries: Vec<JobEntry>,
-    retention: Retention,
-) -> Result<(), ApiError> {
-    let query_store = QueryStore::new(etcd.clone(), QueryMetrics::default().failed);
-    entries.sort_by_key(|entry| (entry.id, Reverse((rank(&entry.record), entry.packed_bytes))));
+    and_later: bool,
+) -> Result<Vec<JobEntry>, ApiError> {
+    entries.sort_by_key(JobEntry::place_in_order);
+    let saved = QueryStore::for_restoring(etcd).records_of(&entries).await?;
+    let mut has_found_loss = false;
+    entries.retain(|entry| {
+        let is_lost = entry.is_ahead_of(&saved);
+        has_found_loss |= is_lost;
+        is_lost || and_later && has_found_loss
+    });
+    Ok(entries)
+}
+
+/// Brings each job up to its furthest entry. Those that have ended will expire in the order of their ends.
+pub(crate) async fn restore_jobs(etcd: &Etcd, mut entries: Vec<JobEntry>) -> Result<(), ApiError> {
+    let query_store = QueryStore::for_restoring(etcd);
+    if !entries.is_empty() {
+        tracing::info!(jobs = entries.len(), "entering jobs from the ledger");
+    }
+    entries.sort_by_cached_key(|entry| (entry.id, Reverse(entry.summary().version)));
     entries.dedup_by_key(|entry| entry.id);
-    entries.sort_by_key(|entry| (!entry.has_ended(), last_time(&entry.record)));
-    let mut horizons = HashMap::new();
-    for some in entries.chunks(RECORDS_PER_READ) {
-        let saved = query_store.read_records(&Vec::from_iter(some.iter().map(|it| it.id))).await?;
-        let mut queries = Vec::new();
-        for entry in some {
-            let is_lost = match saved.iter().find(|saved| saved.id == entry.id) {
-                Some(saved) => rank(&entry.record) > rank(&saved.record),
-                None => {
-                    let ended = ended_prefix(&entry.record);
-                    if !horizons.contains_key(ended) {
-                        horizons.insert(ended, query_store.expired_until(ended, retention).await?);
-                    }
-                    last_time(&entry.record) > horizons[ended]
-                }
-            };
+    entries.sort_by_key(JobEntry::place_in_order);
+    for some in entries.chunks(JOBS_AT_ONCE) {
+        let (saved, mut queries) = (query_store.records_of(some).await?, Vec::new());
+        for entry in some.iter().filter(|entry| entry.is_ahead_of(&saved)) {
             match entry.record.job {
-                _ if !is_lost => {}
                 Job::Query(_) => queries.push(query_store.restore(entry)),
                 // In turn, since one that ends frees its key for the next.
                 Job::Link(_) => query_store.restore(entry).await?,
             }
         }
         try_join_all(queries).await?;
-        if retention.is_after_loss {
-            query_store
-                .txn(Txn::new().and_then(Vec::from_iter(saved.iter().map(expire_last))))
-                .await?;
+        if !saved.is_empty() {
+            let renewals = Vec::from_iter(saved.iter().map(expire_last));
+            query_store.txn(Txn::new().and_then(renewals)).await?;
         }
     }
     Ok(())
@@ -103,34 +98,44 @@ fn expire_last(saved: &QuerySnapshot) -> TxnOp {
     )]))
 }
 
-impl Retention {
-    pub(crate) fn of(limits: &Limits) -> Retention {
-        let milliseconds = limits.query_retention_seconds.saturating_mul(1000);
-        Retention { milliseconds, count: limits.queries_kept, is_after_loss: false }
-    }
-
-    pub(crate) fn after_loss(self) -> Retention {
-        Retention { is_after_loss: true, ..self }
-    }
-}
-
 impl JobEntry {
-    /// `None` for an administrator.
-    pub(crate) fn payer(&self) -> Option<&str> {
-        (!self.record.by_administrator).then_some(&self.record.user)
-    }
-
     pub(crate) fn key(&self) -> String {
         key(QUERIES, self.id)
     }
 
-    pub(crate) fn has_ended(&self) -> bool {
-        self.record.state.has_ended()
+    pub(crate) fn summary(&self) -> Summary {
+        let (record, (stage, unix_milliseconds)) = (&self.record, self.place_in_order());
+        let completeness = [self.index.is_some().into(), self.packed_bytes];
+        Summary {
+            subject: self.key(),
+            stage,
+            version: [&rank(record)[..], &completeness].concat(),
+            unix_milliseconds,
+            expires_unix_seconds: None,
+            payer: (!record.by_administrator).then(|| record.user.clone()),
+        }
+    }
+
+    fn place_in_order(&self) -> (Stage, u64) {
+        match self.record.state.ending() {
+            Some(ending) => (Stage::Settled, ending.unix_milliseconds),
+            None => (Stage::Running, self.record.submitted_unix_milliseconds),
+        }
+    }
+
+    /// `saved` is in the order of its IDs.
+    fn is_ahead_of(&self, saved: &[QuerySnapshot]) -> bool {
+        let place = saved.binary_search_by_key(&self.id, |snapshot| snapshot.id).ok();
+        place.is_none_or(|place| rank(&self.record) > rank(&saved[place].record))
     }
 }
 
 impl DivisionEntry {
-    pub(crate) fn key(&self) -> String {
+    pub(crate) fn summary(&self) -> Summary {
+        Summary { subject: self.key(), stage: Stage::Amendment, ..Summary::default() }
+    }
+
+    fn key(&self) -> String {
         key(QUERIES, self.id)
     }
 
@@ -194,19 +199,26 @@ impl QueryStore {
         ledger.add_once(Entry::Job(entry.into())).await;
     }
 
-    /// The time up to which a job that is listed under `ended` may have expired.
-    async fn expired_until(&self, ended: &str, retention: Retention) -> Result<u64, ApiError> {
-        let by_age = unix_milliseconds().saturating_sub(retention.milliseconds);
-        let (count, kept) = (self.count(ended).await?, retention.count);
-        if retention.is_after_loss || count < kept {
-            return Ok(by_age);
-        }
-        let oldest = GetOptions::new().with_prefix().with_limit((count - kept + 1) as i64);
-        let oldest = oldest.with_keys_only().with_sort(SortTarget::Mod, SortOrder::Ascend);
-        let oldest = self.etcd.range(ended, oldest).await.map_err(unavailable)?;
-        let first_kept = Vec::from_iter(oldest.kvs().last().and_then(|found| id_in(found).ok()));
-        let first_kept = self.read_records(&first_kept).await?;
-        Ok(first_kept.iter().map(|it| last_time(&it.record)).fold(by_age, u64::max))
+    /// Takes jobs that have expired out of the ledger. Until then they would come back to etcd.
+    pub(in crate::queries) async fn expire_in_ledger(
+        &self,
+        expired: &[QuerySnapshot],
+    ) -> Result<(), ApiError> {
+        let Some(ledger) = &self.ledger else { return Ok(()) };
+        ledger.expire(expired.iter().map(|snapshot| key(QUERIES, snapshot.id)).collect()).await
+    }
+
+    fn for_restoring(etcd: &Etcd) -> QueryStore {
+        QueryStore::new(etcd.clone(), QueryMetrics::default().failed)
+    }
+
+    /// What etcd has of these jobs, in the order of their IDs.
+    async fn records_of(&self, entries: &[JobEntry]) -> Result<Vec<QuerySnapshot>, ApiError> {
+        let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
+        let reads = Vec::from_iter(ids.chunks(RECORDS_PER_READ).map(|ids| self.read_records(ids)));
+        let mut saved = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
+        saved.sort_by_key(|snapshot| snapshot.id);
+        Ok(saved)
     }
 
     async fn restore(&self, entry: &JobEntry) -> Result<(), ApiError> {
@@ -225,7 +237,7 @@ impl QueryStore {
                 .when([unchanged, ledger::is_open()])
                 .and_then(self.changes_for(entry).await?);
             if self.txn(restore).await?.succeeded() {
-                tracing::info!(query = %entry.id, "entered again what etcd had lost of a job");
+                tracing::debug!(query = %entry.id, "entered again what etcd had lost of a job");
                 return Ok(());
             }
         }
@@ -262,12 +274,12 @@ impl QueryStore {
 }
 
 /// It never falls while etcd loses nothing. Of two endings the earlier holds, since users may have seen it.
-fn rank(record: &Record) -> impl Ord + use<> {
+fn rank(record: &Record) -> [u64; 4] {
     let state = &record.state;
-    let ending = state.ending().map(|ending| {
-        (Reverse(ending.unix_milliseconds), record.attempts, !state.needs_coordinator())
+    let [earliness, attempts, is_at_rest] = state.ending().map_or([0; 3], |ending| {
+        [!ending.unix_milliseconds, record.attempts.into(), (!state.needs_coordinator()).into()]
     });
-    (ending, state.told_answer().is_some())
+    [earliness, attempts, is_at_rest, state.told_answer().is_some().into()]
 }
 
 /// A query that has run again has the same answer, and has deleted the parts that the entry names.
@@ -277,8 +289,4 @@ fn has_replaced_answer(saved: &QuerySnapshot, entry: &JobEntry) -> bool {
         && is_done(&entry.record)
         && !saved.index.is_empty()
         && saved.record.attempts > entry.record.attempts
-}
-
-fn last_time(record: &Record) -> u64 {
-    record.state.ending().map_or(record.submitted_unix_milliseconds, |it| it.unix_milliseconds)
 }

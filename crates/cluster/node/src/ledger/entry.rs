@@ -1,0 +1,86 @@
+//! What the ledger holds, and how it is written as text.
+
+use serde::{Deserialize, Serialize};
+
+use crate::queries::{DivisionEntry, JobEntry};
+use crate::spool::{line_of, sound_lines};
+use crate::stored::encode;
+use crate::tokens::{Demotion, TokenEntry};
+
+/// One fact about a *subject*, which is a key in etcd.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Entry {
+    Job(Box<JobEntry>),
+    Token(Box<TokenEntry>),
+    Division(DivisionEntry),
+    Demotion(Demotion),
+    /// The subject has expired, so all of its entries are void.
+    Tombstone {
+        subject: String,
+        unix_seconds: u64,
+    },
+}
+
+/// All that the ledger needs to know of an entry in order to keep it, enter it or drop it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Summary {
+    pub(crate) subject: String,
+    pub(crate) stage: Stage,
+    /// Of a subject's entries in one [slot](Stage::slot), only the highest version is kept.
+    pub(crate) version: Vec<u64>,
+    /// Orders the entries of one stage as they are entered.
+    pub(crate) unix_milliseconds: u64,
+    /// When the subject expires without a tombstone.
+    pub(crate) expires_unix_seconds: Option<u64>,
+    /// The user whose share of the ledger it takes. An administrator has none.
+    pub(crate) payer: Option<String>,
+}
+
+/// Entries are entered in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Stage {
+    /// It describes the whole subject.
+    #[default]
+    Settled,
+    /// The same for a job that still runs. A link that has ended must first free its key.
+    Running,
+    /// It adds something to a subject, which etcd must have by then.
+    Amendment,
+    /// It is never entered.
+    Tombstone,
+}
+
+impl Entry {
+    /// Leaves out the lines that are damaged.
+    pub(super) fn all_in(text: &[u8]) -> Vec<Entry> {
+        sound_lines(text).flat_map(serde_json::from_str).collect()
+    }
+
+    pub(super) fn line(&self) -> Vec<u8> {
+        line_of(&encode(self))
+    }
+
+    pub(super) fn summary(&self) -> Summary {
+        match self {
+            Entry::Job(job) => job.summary(),
+            Entry::Token(token) => token.summary(),
+            Entry::Division(division) => division.summary(),
+            Entry::Demotion(demotion) => demotion.summary(),
+            Entry::Tombstone { subject, unix_seconds } => Summary {
+                subject: subject.clone(),
+                stage: Stage::Tombstone,
+                version: vec![*unix_seconds],
+                unix_milliseconds: unix_seconds * 1000,
+                ..Summary::default()
+            },
+        }
+    }
+}
+
+impl Stage {
+    /// Entries replace each other only if their stages have the same slot.
+    pub(super) fn slot(self) -> Stage {
+        if self == Stage::Running { Stage::Settled } else { self }
+    }
+}

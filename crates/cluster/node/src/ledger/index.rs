@@ -1,0 +1,130 @@
+//! Which entries the ledger's objects hold, and which of those still count. Each object is read once.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use contrail_api::ApiError;
+use futures::{StreamExt, stream};
+
+use super::entry::{Entry, Stage, Summary};
+use super::objects::{Name, Objects};
+use crate::queries::unix_milliseconds;
+use crate::spool::sound_lines;
+
+pub(super) const READS_AT_ONCE: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Index {
+    pub(super) objects: BTreeMap<Name, Vec<Line>>,
+    /// The store failed on some object that it lists, so that object's entries are missing here.
+    pub(super) has_gaps: bool,
+}
+
+pub(super) struct Line {
+    pub(super) summary: Summary,
+    pub(super) bytes: usize,
+}
+
+/// An entry, and the object that holds it.
+#[derive(Clone, Copy)]
+pub(super) struct Place<'a> {
+    pub(super) object: &'a Name,
+    pub(super) line: &'a Line,
+}
+
+impl Index {
+    /// Reads the objects that are new, and forgets those that have gone.
+    pub(super) async fn refresh(&mut self, store: &Objects) -> Result<(), ApiError> {
+        loop {
+            let listed = store.list().await?;
+            self.objects.retain(|name, _| listed.binary_search(name).is_ok());
+            let new = listed.into_iter().filter(|name| !self.objects.contains_key(name));
+            let read = async |name| (store.get(&name).await, name);
+            let mut reads = stream::iter(Vec::from_iter(new)).map(read).buffered(READS_AT_ONCE);
+            let mut has_moved = false;
+            self.has_gaps = false;
+            while let Some((text, name)) = reads.next().await {
+                match text {
+                    Ok(text) => {
+                        has_moved |= text.is_none();
+                        self.insert(name, &text.unwrap_or_default());
+                    }
+                    // One object must not keep all others from etcd. The next refresh tries it again.
+                    Err(error) => {
+                        tracing::warn!(%error, %name, "cannot read an object of the ledger yet");
+                        self.has_gaps = true;
+                    }
+                }
+            }
+            if !has_moved {
+                return Ok(());
+            }
+        }
+    }
+
+    pub(super) fn insert(&mut self, name: Name, text: &[u8]) {
+        let line = |json: &str| {
+            let summary = serde_json::from_str::<Entry>(json).ok()?.summary();
+            Some(Line { summary, bytes: json.len() })
+        };
+        self.objects.insert(name, sound_lines(text).filter_map(line).collect());
+    }
+
+    /// The subjects that have a tombstone, or whose time is over.
+    pub(super) fn expired(&self) -> HashSet<&str> {
+        let now = unix_milliseconds() / 1000;
+        let has_expired = |summary: &&Summary| {
+            summary.stage == Stage::Tombstone
+                || summary.expires_unix_seconds.is_some_and(|expiry| expiry <= now)
+        };
+        let summaries = self.places().map(|place| &place.line.summary);
+        summaries.filter(has_expired).map(|summary| &*summary.subject).collect()
+    }
+
+    /// The entries that etcd should have.
+    pub(super) fn live(&self) -> Vec<Place<'_>> {
+        let expired = self.expired();
+        self.newest().filter(|place| !expired.contains(&*place.line.summary.subject)).collect()
+    }
+
+    /// The entries that no other replaces. Of equal copies, the one in the latest object counts.
+    pub(super) fn newest(&self) -> impl Iterator<Item = Place<'_>> {
+        let mut newest = HashMap::<_, Place<'_>>::new();
+        for place in self.places() {
+            let Summary { subject, stage, version, .. } = &place.line.summary;
+            let best = newest.entry((subject, stage.slot())).or_insert(place);
+            if *version >= best.line.summary.version {
+                *best = place;
+            }
+        }
+        newest.into_values()
+    }
+
+    /// In the order of their objects.
+    pub(super) fn places(&self) -> impl Iterator<Item = Place<'_>> {
+        (self.objects.iter())
+            .flat_map(|(object, lines)| lines.iter().map(move |line| Place { object, line }))
+    }
+}
+
+/// Reads the entries that `wanted` describes, in any order. Also tells whether some of them have moved.
+pub(super) async fn fetch(
+    store: &Objects,
+    wanted: impl IntoIterator<Item = (Name, Summary)>,
+) -> Result<(Vec<Entry>, bool), ApiError> {
+    let mut by_object = BTreeMap::<Name, HashSet<Summary>>::new();
+    for (object, summary) in wanted {
+        by_object.entry(object).or_default().insert(summary);
+    }
+    let read = async |(object, mut wanted): (Name, HashSet<Summary>)| {
+        let entries = store.get(&object).await?.map(|text| Entry::all_in(&text));
+        let is_wanted = |entry: &Entry| wanted.remove(&entry.summary());
+        Ok::<_, ApiError>(entries.map(|all| Vec::from_iter(all.into_iter().filter(is_wanted))))
+    };
+    let mut reads = stream::iter(by_object).map(read).buffered(READS_AT_ONCE);
+    let (mut entries, mut has_moved) = (Vec::new(), false);
+    while let Some(found) = reads.next().await.transpose()? {
+        has_moved |= found.is_none();
+        entries.extend(found.into_iter().flatten());
+    }
+    Ok((entries, has_moved))
+}
