@@ -42,7 +42,12 @@ def client(cluster: Path, folder: Path, run: Run) -> contrail.Client:
 
 def test_a_reply_is_followed_back_to_another_services_feed(client: contrail.Client) -> None:
     front = client.recording("relay-front")
-    flow = front.follow(next(front.search("9999", side="output")), "9999")
+    reply = next(front.search("9999", side="output"))
+    with pytest.raises(contrail.ContrailError, match=r"198\.51\.100\.7.*the option `outside`"):
+        front.follow(reply, "9999").events()
+    with pytest.raises(contrail.ContrailError, match="is no peer"):
+        front.follow(reply, "9999", outside="customers")
+    flow = front.follow(reply, "9999", outside="198.51.100.7")
     [origin] = flow.events()
     assert (origin.recording_name, origin.peer) == ("relay-back", "198.51.100.7:5000")
     legs = {(leg.recording_name, leg.fate, leg.into_name, leg.bytes) for leg in flow.legs}
@@ -55,7 +60,9 @@ def test_a_reply_is_followed_back_to_another_services_feed(client: contrail.Clie
     with pytest.raises(contrail.ContrailError, match="goes across services"):
         list(client.answer(flow.id).rows())
 
-    onward = client.recording("relay-back").follow(origin, labels={"kind": "relay"}, since=10**18)
+    onward = client.recording("relay-back").follow(
+        origin, labels={"kind": "relay"}, since=10**18, outside=["192.0.2.0/24", "10.0.0.0/8"]
+    )
     assert onward.groups("peer") == {"192.0.2.0": 1}
     with pytest.raises(ValueError, match="not of relay-front"):
         front.follow(origin)

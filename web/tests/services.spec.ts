@@ -51,7 +51,11 @@ test("a text is found in many recordings, and followed from one into another", a
   await expect(region(page, "Legs")).toContainText(
     "relay-front got 11 bytes in 1 input from relay-back",
   );
+  await expect(region(page, "Legs")).toContainText("from 198.51.100.7. They were NOT FOLLOWED");
+  await expect(page.getByLabel("Peers or networks")).toHaveValue("198.51.100.7");
+  await button(page, "Declare as outside").click();
   await expect(region(page, "Legs")).toContainText("from 198.51.100.7. The flow leaves there");
+  await expect(page.getByText("This is only a part of the flow")).toHaveCount(0);
   await expect(region(page, "inputs").getByRole("article")).toHaveText([/relay-back.*price 9999;/]);
   await button(page, "crossings too").click();
   await button(page, "peer").click();
@@ -65,7 +69,7 @@ test("a text is found in many recordings, and followed from one into another", a
 });
 
 test("a bounded flow shows its bounds, and leads to the whole", async ({ page, cluster, url }) => {
-  const flow = ["sinks", "relay-back", "--input", "2", "--across"];
+  const flow = ["sinks", "relay-back", "--input", "2", "--across", "--outside", "0.0.0.0/0"];
   await cluster.contrail(...flow, "--to", "06:00", "--among", "relay-b*");
   await page.goto(`${url}/#/queries`);
   const token = /^token = "(.*)"/m.exec(await readFile(cluster.settings, "utf8"))?.[1];

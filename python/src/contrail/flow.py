@@ -11,7 +11,7 @@ from contrail.values import Event, Grouping, KeptFrom, Policy
 
 
 class Leg(NamedTuple):
-    """The events of one recording that have one `fate`, such as `crossed` or `unrecorded`."""
+    """The events of one recording that have one `fate`, such as `crossed` or `unpaired`."""
 
     recording_name: str
     fate: str

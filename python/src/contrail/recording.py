@@ -2,7 +2,7 @@
 
 import uuid
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import takewhile
 from operator import attrgetter
@@ -108,11 +108,17 @@ class Recording:
         labels: Mapping[str, str] | None = None,
         since: Moment | None = None,
         until: Moment | None = None,
+        outside: str | Iterable[str] = (),
     ) -> Flow:
         """As `influence`, but on through the other recordings of a cluster: all that you may read,
-        or those that fit a pattern of `names` and have the `labels`. The times choose its ends."""
+        or those that fit a pattern of `names` and have the `labels`. The times choose its ends.
+        `outside` declares peers that are no recorded services, such as `["203.0.113.0/24"]`. The
+        flow is complete where it reaches those, or the cluster's `outside_networks`."""
         options = recording_parameters(names, labels) | time_parameters(since, until)
-        across = {name: str(value) for name, value in options.items() if value is not None}
+        across: dict[str, Any] = {
+            name: str(value) for name, value in options.items() if value is not None
+        }
+        across["outside"] = [outside] if isinstance(outside, str) else list(outside)
         across["direction"] = "sinks" if event.side == "input" else "sources"
         query = self._about(event, text) | {"policy": policy}
         return Flow(self._transport, self._submit({"query": query, "across": across}))

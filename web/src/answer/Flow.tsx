@@ -2,9 +2,10 @@
 
 import { useQuery } from "@tanstack/react-query";
 import { adjust, link, useAddress } from "../address";
-import { api, body, type QueryStatus } from "../api/client";
+import { api, body, type QueryStatus, type Schemas } from "../api/client";
 import { isEverything, type Question, questionOf } from "../api/question";
 import { useIsGone } from "../api/recordings";
+import { useAsk } from "../parts/Asking";
 import { Choice } from "../parts/Choice";
 import { Awaiting, Notice } from "../parts/Notice";
 import { Sift } from "./Sift";
@@ -57,12 +58,16 @@ export function Flow({ status }: { status: QueryStatus }) {
             " If those runs are still being recorded, ask again later."}
         </Notice>
       )}
+      <DeclareOutside key={status.id} status={status} legs={flow.legs} />
       <section className="panel legs" aria-label="Legs">
         {flow.legs.map(({ told, fate }) => (
           <p key={told} className={fate === "crossed" ? "dim" : undefined}>
             {told}
           </p>
         ))}
+        {flow.outside.length > 0 && (
+          <p className="dim">Declared as outside: {flow.outside.join(", ")}.</p>
+        )}
       </section>
       <div className="row">
         <p className="dim facts grows">
@@ -85,6 +90,30 @@ export function Flow({ status }: { status: QueryStatus }) {
       </div>
       <Sift status={status} side={side} />
     </>
+  );
+}
+
+/** Offers to ask again with the unpaired peers, or their networks, declared as outside. */
+function DeclareOutside({ status, legs }: { status: QueryStatus; legs: Schemas["FlowLeg"][] }) {
+  const [ask, { about }, { across }] = [useAsk(), useAddress().settings, status];
+  const unpaired = legs.filter(({ fate }) => fate === "unpaired");
+  if (!across || !unpaired.length) return null;
+  const peers = unpaired.flatMap((leg) => leg.peers.map(({ name }) => name));
+  const askAgain = (form: FormData) => {
+    const outside = `${form.get("outside")}`.split(/[\s,]+/).filter(Boolean);
+    ask(status.recording, askedIn(status), about, undefined, { ...across, outside });
+  };
+  return (
+    <form className="row" action={askAgain}>
+      <label htmlFor="outside">Peers or networks that are no recorded services</label>
+      <input
+        id="outside"
+        name="outside"
+        className="grows"
+        defaultValue={[...new Set([...(across.outside ?? []), ...peers])].join(", ")}
+      />
+      <button type="submit">Declare as outside</button>
+    </form>
   );
 }
 

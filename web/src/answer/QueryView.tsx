@@ -91,7 +91,7 @@ function Heading({ status }: { status: QueryStatus }) {
       question,
       about,
       { variable, at },
-      direction && where !== "here" ? { direction } : undefined,
+      direction && where !== "here" ? { direction, outside: across?.outside } : undefined,
     );
   const { progress, answer, attempts } = status;
   const facts = [

@@ -1,8 +1,12 @@
 //! `--across`: following a flow into other recorded services, and printing where it went.
 
-use std::{collections::HashMap, io::Write, path::PathBuf};
+use std::{
+    collections::{BTreeSet, HashMap},
+    io::Write,
+    path::PathBuf,
+};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use contrail_api::{
     Across, Direction, ErrorCode, Fate, FlowLeg, FlowSummary, RecordingName, not_followed,
     unix_nanoseconds,
@@ -11,7 +15,7 @@ use contrail_client::Client;
 use contrail_flows::{
     Chosen, Demand, Flow, Outline, Scope, SiftedPart, Site, Totals, far_side, latest_time_asked,
 };
-use contrail_query::{Query, sets::Block};
+use contrail_query::{Peers, Query, sets::Block};
 use contrail_recording::{Recording, RecordingId, Side};
 use contrail_views::Sifting;
 use serde_json::{Value, json};
@@ -40,6 +44,9 @@ pub(crate) struct Options {
     among: Option<String>,
     #[command(flatten)]
     labels: Labels,
+    /// Declare peers that are no recorded services, such as 203.0.113.0/24,10.1.2.3:5432, so that the flow is complete where it reaches them
+    #[arg(long, value_name = "PEERS", value_delimiter = ',', requires = "across")]
+    outside: Vec<Peers>,
     /// Also list the events by which the flow went from one service to the next
     #[arg(long, requires = "across")]
     crossings: bool,
@@ -88,7 +95,7 @@ impl Options {
         }
         let (names, labels, (from, to)) =
             (self.among.clone(), self.labels.joined(), filter.times());
-        let across = Across { direction, names, labels, from, to };
+        let across = Across { direction, names, labels, from, to, outside: self.outside.clone() };
         let status = client.submit_across(&id.to_string(), &query, across, local.cold).await?;
         let id = status.id;
         say!("The query is saved. `contrail flow {id}` reads it again.");
@@ -134,7 +141,7 @@ impl Options {
             targets.entry(recording.id()).or_insert((target, recording));
         }
         let scope = Scope::new(demand.direction, query.policy, demand.times, services[0], services);
-        let scope = scope.map_err(bad_input)?.with_newcomers(&unopened);
+        let scope = scope.map_err(bad_input)?.with_newcomers(&unopened).with_outside(&self.outside);
         Ok((Folders { targets, local, runtime: Handle::current() }, scope))
     }
 }
@@ -148,7 +155,7 @@ impl Folders<'_> {
             recording.name = self.targets[id].0.name();
         }
         let recordings = self.targets.into_iter().map(|(id, (_, it))| (id, it)).collect();
-        let summary = flow.summary(scope.policy(), outline);
+        let summary = flow.summary(scope, outline);
         Ok(Followed { flow, summary, recordings, with_crossings })
     }
 }
@@ -248,7 +255,7 @@ impl Followed {
         sifting: &Sifting,
         style: &Style,
     ) -> anyhow::Result<()> {
-        let FlowSummary { note, recordings, legs, .. } = &self.summary;
+        let FlowSummary { note, recordings, legs, outside, .. } = &self.summary;
         let (policy, side) = (note.policy, far_side(self.flow.direction));
         let verb = if side == Side::Inputs { "Influenced by" } else { "Touched" };
         for RecordingName { name, id, .. } in recordings[1..].iter().filter(|it| it.unfinished) {
@@ -266,6 +273,10 @@ impl Followed {
             ));
         }
         legs.iter().try_for_each(|leg| output::line(&leg.told))?;
+        if !outside.is_empty() {
+            let declared = Vec::from_iter(outside.iter().map(Peers::to_string));
+            output::line(format!("Declared as outside: {}.", declared.join(", ")))?;
+        }
         self.check_kept(side)?;
         let (totals, parts) = self.sift(side, sifting)?;
         let is_entered = |it: &&RecordingName| {
@@ -324,12 +335,37 @@ impl Followed {
                 Some("it may begin in a part of a run that has expired; --from leaves that out")
             }
             Fate::Expired => Some("the opening of a connection has expired"),
+            Fate::Unpaired => None,
             _ => leg.in_doubt.then_some("the other end of a connection could not be told"),
         };
-        match self.summary.legs.iter().find_map(reason) {
-            Some(reason) => bail!("this is only a part of the flow, since {reason}"),
-            None => Ok(()),
-        }
+        let reasons = self.summary.legs.iter().find_map(reason).map(String::from);
+        let reasons = Vec::from_iter(reasons.into_iter().chain(self.advice_on_unpaired_peers()));
+        ensure!(
+            reasons.is_empty(),
+            "this is only a part of the flow, since {}",
+            reasons.join("; and since ")
+        );
+        Ok(())
+    }
+
+    /// Names the peers that nobody has declared, if there are any, and the ways to declare them.
+    fn advice_on_unpaired_peers(&self) -> Option<String> {
+        let unpaired = || self.summary.legs.iter().filter(|leg| leg.fate == Fate::Unpaired);
+        unpaired().next()?;
+        let peers = BTreeSet::from_iter(unpaired().flat_map(|leg| &leg.peers).map(|it| &*it.name));
+        let listed = |leg: &FlowLeg| leg.peers.iter().map(|peer| peer.events.0).sum::<u64>();
+        let has_more = unpaired().any(|leg| listed(leg) < leg.events.0);
+        Some(format!(
+            "it reaches peers that have no recording here. If they are no recorded services, ask again \
+             with `--outside {}`{}. The setting `outside_networks` and `record --listen ADDRESS,outside` \
+             declare peers for every question",
+            output::escaped(&Vec::from_iter(peers).join(",")),
+            if has_more {
+                " and the others, which --group peer lists, or with their networks"
+            } else {
+                ""
+            },
+        ))
     }
 }
 

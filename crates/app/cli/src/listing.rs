@@ -3,9 +3,9 @@
 use anyhow::anyhow;
 use contrail_api::{Big, EventSearch, EventSide, Excerpt, Grouping, Moment, Order};
 use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
-use contrail_query::{Range, Term};
+use contrail_query::{Peers, Range, Term};
 use contrail_recording::{ChannelInfo, EventBytes, Legend, Matching, Needle, Recording, Side};
-use contrail_views::{EventFilter, OTHER_GROUPS, Peers, Sifting};
+use contrail_views::{EventFilter, OTHER_GROUPS, Sifting};
 use serde::{Serialize, ser::SerializeMap};
 
 use crate::{exit::bad_input, local, text::Text, values, words};

@@ -21,6 +21,9 @@ pub(crate) struct Live {
     /// Talk to the guest over TCP until Ctrl-C, at an address such as 127.0.0.1:7000
     ///
     /// For a guest with several ports, repeat it, and name each port: 127.0.0.1:7000=6379
+    ///
+    /// If no client of this listener is a recorded service, add `,outside`, as in 0.0.0.0:80,outside.
+    /// A flow across services is then complete where it reaches those clients
     #[arg(long, value_name = "ADDRESS")]
     listen: Vec<String>,
     /// Give the guest this program's standard input, output and error, as channels 0, 1 and 2
@@ -98,13 +101,16 @@ impl Live {
     }
 }
 
-/// `option` is `ADDRESS`, or `ADDRESS=PORT`.
+/// `option` is `ADDRESS`, or `ADDRESS=PORT`. Either may end in `,outside`.
 fn listen(option: &str) -> anyhow::Result<Listener> {
+    let (option, flag) =
+        option.split_once(',').map_or((option, None), |(head, flag)| (head, Some(flag)));
+    ensure!(flag.is_none_or(|flag| flag == "outside"), "only `outside` may follow a comma");
     let (address, port) = option.split_once('=').unzip();
     let guest_port =
         port.map(str::parse).transpose().context("expected the guest's port after =")?;
     let socket = TcpListener::bind(address.unwrap_or(option)).map_err(explain_address)?;
-    Ok(Listener { socket, guest_port })
+    Ok(Listener { socket, guest_port, has_outside_clients: flag.is_some() })
 }
 
 /// A name is looked up once, now.

@@ -11,7 +11,7 @@ use contrail_api::{
 use contrail_catalog::{Newcomer, UploadId};
 use contrail_engine::{Engine, QueryId};
 use contrail_peers::Piece;
-use contrail_query::Policy;
+use contrail_query::{Peers, Policy};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
 
@@ -28,6 +28,10 @@ use crate::streams::StreamRegistry;
 #[async_trait::async_trait]
 pub(crate) trait Service: Send + Sync {
     fn quotas(&self) -> &Quotas;
+    /// The peers that the cluster's settings declare as outside, for every flow.
+    fn outside_networks(&self) -> &[Peers] {
+        &[]
+    }
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
     /// Fails while etcd lacks anything that was acknowledged. One machine has no etcd.
     async fn check_etcd(&self, _: EtcdCheck) -> Result<(), ApiError> {
@@ -195,6 +199,10 @@ impl Node {
 impl Service for Node {
     fn quotas(&self) -> &Quotas {
         &self.quotas
+    }
+
+    fn outside_networks(&self) -> &[Peers] {
+        self.queries.outside_networks()
     }
 
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError> {

@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
-use contrail_query::Policy;
+use contrail_query::{Peers, Policy};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Error, Secret};
@@ -206,6 +206,10 @@ pub struct Limits {
     // spares the first query its replay (`journal/linked-graph.md`). Name a policy when first answers
     // must be quick: `table` for people.
     pub link_on_upload: Vec<Policy>,
+    /// The peers that are no recorded services, such as customers. A flow across services is complete
+    /// where it reaches one of them. Give every node the same.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub outside_networks: Vec<Peers>,
     /// Nodes of different generations keep apart as those of different builds do. So raising it
     /// rehearses an upgrade.
     pub generation: u32,
@@ -237,6 +241,7 @@ impl Default for Limits {
             link_after_queries: true,
             link_as_recorded: vec![Policy::Table],
             link_on_upload: Vec::new(),
+            outside_networks: Vec::new(),
             generation: 0,
         }
     }

@@ -3,6 +3,7 @@
 mod answer;
 pub mod json;
 mod observed;
+mod peers;
 mod run_set;
 mod selector;
 pub mod sets;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use answer::{Lines, Row, RowError, canonical_text, parse_run, write_runs};
 pub use json::QueryError;
 pub use observed::{Observed, TooManySinks};
+pub use peers::Peers;
 pub use run_set::RunSet;
 pub use selector::{Range, Selector, Term};
 

@@ -69,6 +69,7 @@ pub(crate) enum Notice {
         ends: Ends,
         guest_port: u16,
         window: usize,
+        is_from_outside: bool,
     },
     Connected {
         channel: Channel,
@@ -169,8 +170,9 @@ impl SocketOption {
 impl fmt::Display for Notice {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Notice::Open { channel, ends, guest_port, window } => {
-                write!(formatter, "open {channel} {ends} {guest_port} {window}")
+            Notice::Open { channel, ends, guest_port, window, is_from_outside } => {
+                let origin = if *is_from_outside { " outside" } else { "" };
+                write!(formatter, "open {channel} {ends} {guest_port} {window}{origin}")
             }
             Notice::Connected { channel, ends, ticket, window } => {
                 write!(formatter, "connected {channel} {ends} {ticket} {window}")

@@ -49,7 +49,8 @@ const ANY_LISTENER: Token = Token(1);
 pub(crate) struct Network {
     pub(crate) ports: Ports,
     poll: Poll,
-    listeners: Vec<TcpListener>,
+    /// Each with whether its clients are declared as outside.
+    listeners: Vec<(TcpListener, bool)>,
     /// Whether any listener may have clients that wait.
     may_have_clients: bool,
     connections: FxHashMap<Channel, Connection>,
@@ -72,13 +73,13 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn new(given: Vec<Listener>, warn: fn(&str)) -> io::Result<Network> {
         let (poll, mut ports, mut listeners) = (Poll::new()?, Ports::default(), Vec::new());
-        for Listener { socket, guest_port } in given {
+        for Listener { socket, guest_port, has_outside_clients } in given {
             ports.add_listener(socket.local_addr()?, guest_port);
             rustix::net::listen(&socket, BACKLOG)?;
             socket.set_nonblocking(true)?;
             let mut socket = TcpListener::from_std(socket);
             poll.registry().register(&mut socket, ANY_LISTENER, Interest::READABLE)?;
-            listeners.push(socket);
+            listeners.push((socket, has_outside_clients));
         }
         Ok(Network {
             ports,
@@ -292,7 +293,8 @@ impl Network {
     }
 
     fn accept(&mut self, listener: usize, guest_port: u16, inbox: &mut Inbox) -> io::Result<()> {
-        let (socket, peer) = self.listeners[listener].accept()?;
+        let (ref listener, is_from_outside) = self.listeners[listener];
+        let (socket, peer) = listener.accept()?;
         if let Err(error) = self.check_room(inbox.version) {
             reset_when_closed(&socket);
             self.refused_clients += 1;
@@ -301,7 +303,7 @@ impl Network {
         let ends = Ends { peer, local: socket.local_addr()? };
         let channel = self.add(socket, peer, Origin::Accepted)?;
         let window = self.connections.get_mut(&channel).expect("it was added").renew_window();
-        inbox.notify(Notice::Open { channel, ends, guest_port, window });
+        inbox.notify(Notice::Open { channel, ends, guest_port, window, is_from_outside });
         Ok(())
     }
 

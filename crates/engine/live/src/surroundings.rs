@@ -19,6 +19,8 @@ pub struct Listener {
     pub socket: TcpListener,
     /// The guest's port to which it leads, unless that is left to the bridge.
     pub guest_port: Option<u16>,
+    /// None of its clients is a recorded service, so a flow may end at them.
+    pub has_outside_clients: bool,
 }
 
 /// A guest reaches nothing but these and its listeners.

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 fn listening(stop: CancellationToken) -> (Bridge, SocketAddr) {
     let socket = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = socket.local_addr().unwrap();
-    let listeners = vec![Listener { socket, guest_port: None }];
+    let listeners = vec![Listener { socket, guest_port: None, has_outside_clients: false }];
     (Bridge::new(listeners, Surroundings::default(), |_| {}, stop).unwrap(), address)
 }
 

@@ -57,6 +57,8 @@ pub struct Connection {
     pub peer: SocketAddr,
     pub local: SocketAddr,
     pub dialled: bool,
+    /// The recorder was told that all clients of its listener are outside what is recorded.
+    pub is_from_outside: bool,
     /// The input that announced it.
     pub opening: Event,
 }

@@ -1,5 +1,6 @@
 //! A flow through several recorded services: `docs/users/across-services.md`.
 
+use contrail_query::Peers;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -24,6 +25,12 @@ pub struct Across {
     /// The same for those that are later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub to: Option<Moment>,
+    /// Declares peers as outside, besides the cluster's `outside_networks`. Each is written as
+    /// `10.1.2.3`, `10.1.2.3:4567` or `10.1.0.0/16`. A flow is complete where it reaches such a peer,
+    /// and still crosses each connection whose other end is recorded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub outside: Vec<Peers>,
 }
 
 /// What is asked for.
@@ -46,7 +53,7 @@ pub enum Fate {
     Crossed,
     /// They are on no connection, but in a file, an argument, the clock or a standard stream.
     Ended,
-    /// No recording that was looked at has the other end of their connection.
+    /// No recording that was looked at has the other end of their connection, and its peer is declared as outside.
     Unrecorded,
     /// Several connections fit.
     Ambiguous,
@@ -62,6 +69,8 @@ pub enum Fate {
     Unsaved,
     /// Their connection's opening has expired, in this recording or in one that may have its other end.
     Expired,
+    /// No recording that was looked at has the other end of their connection, and nobody has declared its peer as outside.
+    Unpaired,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -80,6 +89,10 @@ pub struct FlowSummary {
     pub direction: Direction,
     /// False if any leg is `in_doubt`.
     pub complete: bool,
+    /// The peers that the question and the cluster's settings declared as outside.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>, required = true)]
+    pub outside: Vec<Peers>,
     /// Those that it reached, beginning with the query's, and then any others that a leg names.
     pub recordings: Vec<RecordingName>,
     /// By their first events' times, away from the question.
@@ -129,6 +142,13 @@ pub struct FlowPart {
     pub into: Option<String>,
     /// Their positions, as maximal runs in ascending order, each `[first, last]`.
     pub runs: Vec<[Big; 2]>,
+}
+
+impl Across {
+    /// Looks into every recording, at all times, and declares nobody as outside.
+    pub fn new(direction: Direction) -> Across {
+        Across { direction, names: None, labels: None, from: None, to: None, outside: Vec::new() }
+    }
 }
 
 impl From<&SavedRecording> for RecordingName {

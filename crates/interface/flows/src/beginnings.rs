@@ -13,14 +13,7 @@ use crate::{Scope, Site};
 const BEGINNING_BYTES: usize = 1024;
 
 /// The first bytes that some connections read and wrote, by service and channel.
-pub(crate) struct Beginnings(HashMap<(usize, Channel), [Beginning; 2]>);
-
-#[derive(Default)]
-struct Beginning {
-    bytes: Vec<u8>,
-    first_event: Option<Event>,
-    last_time: u64,
-}
+pub(crate) struct Beginnings(HashMap<(usize, Channel), [Vec<u8>; 2]>);
 
 impl Beginnings {
     /// In one pass over each side of each service. A pooled connection may be first used at any time.
@@ -29,7 +22,7 @@ impl Beginnings {
         scope: &Scope,
         ends: impl Iterator<Item = End>,
     ) -> Result<Beginnings, S::Error> {
-        let (mut terms, mut beginnings) = (BTreeMap::new(), HashMap::<_, [Beginning; 2]>::new());
+        let (mut terms, mut beginnings) = (BTreeMap::new(), HashMap::<_, [Vec<u8>; 2]>::new());
         for end in ends {
             let channels = Range::only(end.connection.channel.0.into());
             let time = Range { first: end.opened(), last: u64::MAX };
@@ -46,13 +39,11 @@ impl Beginnings {
             for (direction, side) in [Side::Inputs, Side::Outputs].into_iter().enumerate() {
                 let mut reader = recording.event_bytes(side);
                 for event in recording.events(side, &selector) {
-                    let event @ Event { channel, time, position, len, .. } = event?;
+                    let Event { channel, position, len, .. } = event?;
                     if let Some(both) = beginnings.get_mut(&(service, channel))
-                        && let room @ 1.. = BEGINNING_BYTES - both[direction].bytes.len()
+                        && let room @ 1.. = BEGINNING_BYTES - both[direction].len()
                     {
-                        both[direction].first_event.get_or_insert(event);
-                        both[direction].last_time = time.0;
-                        both[direction].bytes.extend(reader.read(position, len.min(room as u32))?);
+                        both[direction].extend(reader.read(position, len.min(room as u32))?);
                     }
                 }
             }
@@ -68,45 +59,13 @@ impl Beginnings {
         })
     }
 
-    /// Whether the `writer`, which is among `theirs`, may have written all that the `reader` began to read.
-    pub(crate) fn may_be_from(
-        &self,
-        reader: End,
-        theirs: &Beginnings,
-        writer: End,
-        scope: &Scope,
-    ) -> bool {
-        let Beginning { bytes: read, first_event: first_read, last_time } =
-            &self.0[&(reader.service, reader.connection.channel)][0];
-        let written = theirs.of(writer, Side::Outputs);
-        // A service that passes bytes on unchanged reads them before it writes them.
-        let order = first_read.zip(theirs.first_event(writer, Side::Outputs));
-        if reader.service == writer.service
-            && order.is_some_and(|(read, write)| read.instruction < write.instruction)
-        {
-            return false;
-        }
-        written.starts_with(read)
-            || (reader.service != writer.service
-                && read.starts_with(written)
-                && scope.services[writer.service].may_lack_events_from(*last_time))
-    }
-
     pub(crate) fn agreeing(&self, end: End, mut others: Vec<End>) -> Vec<End> {
         others.retain(|&other| self.agree(end, other));
         others
     }
 
-    pub(crate) fn of(&self, end: End, side: Side) -> &[u8] {
-        self.get(end, side).map_or(&[], |it| &it.bytes)
-    }
-
-    pub(crate) fn first_event(&self, end: End, side: Side) -> Option<Event> {
-        self.get(end, side)?.first_event
-    }
-
-    fn get(&self, end: End, side: Side) -> Option<&Beginning> {
-        let both = self.0.get(&(end.service, end.connection.channel))?;
-        Some(&both[usize::from(side == Side::Outputs)])
+    fn of(&self, end: End, side: Side) -> &[u8] {
+        let both = self.0.get(&(end.service, end.connection.channel));
+        both.map_or(&[], |both| &both[usize::from(side == Side::Outputs)])
     }
 }

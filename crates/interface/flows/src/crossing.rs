@@ -3,7 +3,7 @@
 //! A byte crosses to the one at the same offset of the other end's stream, but only if the two events
 //! that hold them are equal wherever they overlap.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
 use contrail_api::{Direction, Fate};
 use contrail_machine::{Channel, Event, Position};
@@ -15,7 +15,7 @@ use contrail_recording::{
 
 use crate::flow::{Parts, is_in_doubt, without};
 use crate::pairing::{End, Pairing, pair};
-use crate::suspects::{Suspect, Suspects};
+use crate::unpaired::{Judge, Verdict};
 use crate::{Scope, Site, far_side, near_side, with_skew};
 
 const BATCH_EVENTS: usize = 1 << 14;
@@ -29,7 +29,7 @@ pub(crate) struct Crossings<'a, S> {
     /// By service and channel.
     pairings: HashMap<(usize, Channel), (Connection, Pairing)>,
     offsets: HashMap<(usize, Side), StreamOffsets>,
-    suspects: Suspects<'a, S>,
+    judge: Judge<'a, S>,
 }
 
 /// An event of the far side, and the positions of its bytes that the flow has newly reached.
@@ -63,7 +63,7 @@ struct Overlap {
 impl<'a, S: Site> Crossings<'a, S> {
     pub(crate) fn new(site: &'a S, scope: &'a Scope) -> Crossings<'a, S> {
         let (pairings, offsets) = Default::default();
-        Crossings { site, scope, pairings, offsets, suspects: Suspects::new(site, scope) }
+        Crossings { site, scope, pairings, offsets, judge: Judge::new(site, scope) }
     }
 
     /// Gives each of these bytes of a service its fate in `parts`. The bytes that they cross to are
@@ -81,7 +81,7 @@ impl<'a, S: Site> Crossings<'a, S> {
             }
             let Batch { events: batch, has_lost_openings } = self.next_batch(service, &mut runs)?;
             let mut by_destination = BTreeMap::<usize, Vec<_>>::new();
-            let suspects = self.suspects_of(service, &batch)?;
+            let verdicts = self.verdicts_on(service, &batch)?;
             for reached in batch {
                 match self.pairings.get(&(service, reached.event.channel)) {
                     Some(&(own, Ok(other))) => {
@@ -90,13 +90,12 @@ impl<'a, S: Site> Crossings<'a, S> {
                             .or_default()
                             .push((reached, own, other));
                     }
-                    Some(&(connection, Err(fate))) => {
-                        let suspects = suspects.get(&connection.channel).map_or(&[][..], |it| it);
-                        if suspects.is_empty() {
-                            self.end(parts, service, fate, &reached);
-                        }
-                        for &(fate, other) in suspects {
-                            parts.add(service, fate, other, &reached.positions);
+                    Some((connection, Err(_))) => {
+                        for &(fate, other) in &verdicts[&connection.channel] {
+                            match other {
+                                Some(_) => parts.add(service, fate, other, &reached.positions),
+                                None => self.end(parts, service, fate, &reached),
+                            }
                         }
                     }
                     None if is_off_connections(&reached.event) => {
@@ -142,7 +141,7 @@ impl<'a, S: Site> Crossings<'a, S> {
         *runs = without(runs, &[Range { first: 0, last: done.unwrap_or(u64::MAX) }]);
 
         let unpaired = Vec::from_iter(unpaired.into_values());
-        let pairings = pair(self.site, self.scope, &mut self.suspects.addresses, &unpaired)?;
+        let pairings = pair(self.site, self.scope, &mut self.judge.addresses, &unpaired)?;
         for (&end, pairing) in unpaired.iter().zip(pairings) {
             self.pairings.insert((service, end.connection.channel), (end.connection, pairing));
             if let Ok(End { service, connection }) = pairing {
@@ -152,18 +151,21 @@ impl<'a, S: Site> Crossings<'a, S> {
         Ok(Batch { events: batch, has_lost_openings })
     }
 
-    /// For the connections of these events that have no other end, and are not ambiguous.
-    fn suspects_of(
+    /// For the connections of these events that have no other end.
+    fn verdicts_on(
         &mut self,
         service: usize,
         batch: &[Reached],
-    ) -> Result<HashMap<Channel, Vec<Suspect>>, S::Error> {
-        let unpaired = batch.iter().filter_map(|Reached { event, .. }| {
-            let &(connection, pairing) = self.pairings.get(&(service, event.channel))?;
-            let fate = pairing.err().filter(|&fate| fate != Fate::Ambiguous)?;
-            Some((event.channel, (End { service, connection }, fate)))
-        });
-        self.suspects.of(&unpaired.collect(), batch.last().map_or(0, |last| last.event.time.0))
+    ) -> Result<HashMap<Channel, Vec<Verdict>>, S::Error> {
+        let mut verdicts = HashMap::new();
+        for Reached { event, .. } in batch {
+            if let Some(&(connection, Err(fate))) = self.pairings.get(&(service, event.channel))
+                && let Entry::Vacant(slot) = verdicts.entry(event.channel)
+            {
+                slot.insert(self.judge.verdicts(End { service, connection }, fate)?);
+            }
+        }
+        Ok(verdicts)
     }
 
     fn place(

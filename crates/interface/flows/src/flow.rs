@@ -11,7 +11,7 @@ use contrail_recording::RecordingId;
 use crate::{Outline, Scope, Service};
 
 /// A stored flow numbers the fates by their places here, so add new ones only at the end.
-const FATES: [Fate; 11] = [
+const FATES: [Fate; 12] = [
     Fate::Entered,
     Fate::Crossed,
     Fate::Ended,
@@ -23,6 +23,7 @@ const FATES: [Fate; 11] = [
     Fate::NotFollowed,
     Fate::Unsaved,
     Fate::Expired,
+    Fate::Unpaired,
 ];
 /// For each of the three numbers in a stored part's sink.
 const FIELD_BITS: u32 = 16;
@@ -216,7 +217,7 @@ pub(crate) fn is_in_doubt(fate: Fate, names_a_recording: bool) -> bool {
         Fate::Entered | Fate::Crossed | Fate::Ended | Fate::Unrecorded => false,
         // Those that are known to have been left unread name none.
         Fate::Missing => names_a_recording,
-        Fate::Ambiguous | Fate::Differs | Fate::Unaddressed => true,
+        Fate::Unpaired | Fate::Ambiguous | Fate::Differs | Fate::Unaddressed => true,
         Fate::NotFollowed | Fate::Unsaved | Fate::Expired => true,
     }
 }

@@ -6,6 +6,10 @@
 //! about them there. Taint is a union, so this reaches the very bytes that one pass over all the
 //! services would. No byte crosses twice, so it ends.
 //!
+//! No search can prove that a peer is unrecorded: it may be a service behind an address translator, or one
+//! whose recorder has never been heard from. So a connection with no other end leaves a flow incomplete,
+//! unless somebody has declared its peer as outside.
+//!
 //! One machine and a cluster differ only in their [`Site`]. All calls block.
 
 mod address_book;
@@ -18,12 +22,11 @@ mod pairing;
 mod service;
 mod side_by_side;
 mod summary;
-mod suspects;
-mod translation;
+mod unpaired;
 
 use contrail_api::Direction;
 use contrail_query::sets::{Block, Malformed};
-use contrail_query::{Grain, Observed, Policy, Query, Range, RunSet, Selector, Term};
+use contrail_query::{Grain, Observed, Peers, Policy, Query, Range, RunSet, Selector, Term};
 use contrail_recording::{Recording, RecordingId, Side};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +59,9 @@ pub struct Scope {
     /// Set if the first service is a longer length than the question's: how many inputs that has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     inputs_asked: Option<u64>,
+    /// The peers that are declared to be no recorded services.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    outside: Vec<Peers>,
 }
 
 /// Where recordings come from, and who answers queries.
@@ -118,10 +124,11 @@ impl Scope {
             services: Vec::new(),
             newcomers: Vec::new(),
             inputs_asked: None,
+            outside: Vec::new(),
         };
         if direction == Direction::Sources {
             // All that led to a sink is earlier than that.
-            (start.unsaved, start.silent) = (None, None);
+            start.unsaved = None;
         }
         let Range { first, last } = scope.far_term().time;
         let possible = match direction {
@@ -145,6 +152,16 @@ impl Scope {
             times.add(&[Range { first, last: last.min(u64::MAX - 1) }]);
         });
         Scope { newcomers: times.into_runs(), ..self }
+    }
+
+    /// Declares more peers as outside.
+    pub fn with_outside(mut self, declared: &[Peers]) -> Scope {
+        for peers in declared {
+            if !self.outside.contains(peers) {
+                self.outside.push(*peers);
+            }
+        }
+        self
     }
 
     /// For a question about a shorter length of the first service, which has so many `inputs`.

@@ -94,7 +94,7 @@ fn pair_by_time<S: Site>(site: &S, scope: &Scope, ends: &[End]) -> Result<Vec<Pa
     let (mut pairings, mut contested) = (Vec::new(), Vec::new());
     for (place, &end) in ends.iter().enumerate() {
         pairings.push(match others.that_meet(end)[..] {
-            [] => Err(Fate::Unrecorded),
+            [] => Err(Fate::Unpaired),
             [other] if rivals.that_meet(other).len() <= 1 => Ok(other),
             ref met => {
                 contested.extend((met.len() <= CANDIDATES_MAX).then_some(place));

@@ -17,8 +17,6 @@ const SECOND: u64 = 1_000_000_000;
 const DOUBT_AFTER_A_SAVE: u64 = SECOND;
 /// What follows from an event at once is taken to have happened within this.
 const REACTION_TIME: u64 = SECOND;
-/// A run that has been silent for longer is suspected only of connections to its own addresses and ports.
-const OUTAGE_MAX: u64 = 3600 * SECOND;
 
 /// What a question needs of the runs that may take part.
 #[derive(Clone, Copy, Debug)]
@@ -41,13 +39,6 @@ pub struct Service {
     /// The times, by any service's clock, at which its run may have done what is not saved yet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved: Option<Range>,
-    /// The times after those, when its recorder had long been silent. It has probably died, so only
-    /// connections to its own addresses are in doubt.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub silent: Option<Range>,
-    /// The times after a later run took its name. It may still serve beside that, as in a rolling deployment.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub replaced: Option<Range>,
     /// The times at which its run may have done what has expired.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired: Option<Range>,
@@ -59,39 +50,23 @@ pub struct Service {
 impl Service {
     /// One that lacks nothing.
     pub fn new(recording: RecordingId, times: Range) -> Service {
-        let (can_grow, unsaved, silent, replaced, expired, gaps) = Default::default();
-        Service { recording, times, can_grow, unsaved, silent, replaced, expired, gaps }
-    }
-
-    /// For a run whose name a later one has taken. If it was heard from after that, it has probably
-    /// been stopped since.
-    pub fn superseded(self) -> Service {
-        match self.unsaved.filter(|_| self.replaced.is_none()) {
-            Some(unsaved) => {
-                let last = self.silent.unwrap_or(unsaved).last;
-                Service { unsaved: None, silent: Some(Range { last, ..unsaved }), ..self }
-            }
-            None => self,
-        }
+        let (can_grow, unsaved, expired, gaps) = Default::default();
+        Service { recording, times, can_grow, unsaved, expired, gaps }
     }
 
     /// Its `times`, and those after them in which it was idle.
     pub(crate) fn known_times(&self) -> Range {
-        let idle_until = self.unsaved.or(self.silent).map_or(0, |times| times.first);
+        let idle_until = self.unsaved.map_or(0, |times| times.first);
         Range { last: self.times.last.max(idle_until), ..self.times }
     }
 
     /// Whether its run may have had an event at this time or later that the flow needs, and that is not saved.
     pub(crate) fn may_lack_events_from(&self, time: u64) -> bool {
-        self.gaps.unsaved_after.is_some()
-            || self.unsaved.or(self.silent).is_some_and(|it| time >= it.first)
+        self.gaps.unsaved_after.is_some() || self.unsaved.is_some_and(|it| time >= it.first)
     }
 
     pub(crate) fn may_have_run_in(&self, times: Range) -> bool {
-        [Some(self.times), self.unsaved, self.silent, self.replaced, self.expired]
-            .iter()
-            .flatten()
-            .any(|it| it.overlaps(times))
+        [Some(self.times), self.unsaved, self.expired].iter().flatten().any(|it| it.overlaps(times))
     }
 }
 
@@ -110,10 +85,9 @@ impl Demand {
         }
         if let Some(Range { first: saved_until, last: end }) = span.unsaved {
             let first = saved_until.saturating_sub(doubt(span, earlier));
-            let given_up = saved_until.saturating_add(OUTAGE_MAX);
-            (service.can_grow, service.replaced) = (true, span.replaced);
-            service.unsaved = Some(Range { first, last: end.min(given_up) });
-            service.silent = (end > given_up).then_some(Range { first: given_up, last: end });
+            // A run may serve on after a later one has taken its name, as in a rolling deployment.
+            let last = span.replaced.map_or(end, |times| times.last);
+            (service.can_grow, service.unsaved) = (true, Some(Range { first, last }));
             // A run that is over can seem saved beyond the question, if its clock was ahead.
             let has_caught_up =
                 end == u64::MAX && has_saved_since(span, earlier) && saved_until >= self.asked_at;

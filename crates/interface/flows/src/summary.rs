@@ -6,13 +6,13 @@ use std::collections::{HashMap, hash_map};
 use contrail_api::{
     Big, Direction, EventGroup, Fate, FlowLeg, FlowSummary, Gaps, PolicyNote, RecordingName,
 };
-use contrail_query::{Grain, Policy};
+use contrail_query::Grain;
 use contrail_recording::{Error, Recording, RecordingId, Side};
 use contrail_views::{Involved, Sifting};
 
 use crate::flow::union;
 use crate::outline::Tally;
-use crate::{Flow, Outline, Part, far_side, near_side};
+use crate::{Flow, Outline, Part, Scope, far_side, near_side};
 
 /// Which of a flow's events to sift.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +37,7 @@ pub struct SiftedPart<'a> {
 pub type Totals = Involved;
 
 impl Flow {
-    pub fn summary(&self, policy: Policy, outline: Outline) -> FlowSummary {
+    pub fn summary(&self, scope: &Scope, outline: Outline) -> FlowSummary {
         let Outline { recordings: names, tallies, .. } = outline;
         let leg = |(part, tally)| self.leg(part, tally, &names);
         let mut legs = Vec::from_iter(self.legs().zip(tallies).map(leg));
@@ -51,9 +51,10 @@ impl Flow {
             self.gaps.iter().map(|&(id, gaps)| leg_of_gaps(self.name_of(id, &names), gaps)),
         );
         FlowSummary {
-            note: PolicyNote::new(policy, names.first().and_then(|asked| asked.kept_from)),
+            note: PolicyNote::new(scope.policy, names.first().and_then(|asked| asked.kept_from)),
             direction: self.direction,
             complete: self.is_complete(),
+            outside: scope.outside.clone(),
             recordings: names,
             legs,
             parts: Vec::new(),
@@ -201,7 +202,11 @@ fn tell(leg: &FlowLeg, side: Side) -> String {
         Fate::Unaddressed => {
             "on channels whose addresses were not recorded. They were NOT FOLLOWED".into()
         }
-        Fate::Unrecorded => leaves("the other end is unrecorded, left out, or not yours to read"),
+        Fate::Unrecorded => leaves("the other end is outside what is recorded"),
+        Fate::Unpaired => stops(
+            "no recording that was looked at has the other end. If that is no recorded service, declare it with the option `outside`".into(),
+        ),
+        // Only flows that earlier releases stored have such a leg.
         Fate::Ambiguous if leg.into_name.is_some() => stops(format!(
             "a connection of {other} has the same first bytes, but other addresses, as behind an address translator"
         )),

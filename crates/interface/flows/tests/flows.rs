@@ -8,18 +8,19 @@ use contrail_api::{Big, Direction, Fate, Gaps, KnownSpan, Lifetime};
 use contrail_flows::{Demand, Flow, Outline, Scope, Service, Site, follow};
 use contrail_machine::InstructionCount;
 use contrail_query::sets::{self, Block};
-use contrail_query::{Policy, Query, Range, Selector, Term, canonical_text};
+use contrail_query::{Peers, Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{
     Ending, Options, Recording, RecordingId, RetentionOrder, Saving, TrafficReader, record,
     record_and_save,
 };
-use contrail_testkit::{Byte, Guest, Mixing, Route, Socket, System, open_bug};
+use contrail_testkit::{Byte, Guest, Mixing, Route, Socket, System};
 use object_store::memory::InMemory;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const TO_LOG: Route = Route { channel: 1, slot: 0, mixing: Mixing::Forward };
 
-struct Recorded(Vec<(Guest, Recording)>);
+/// The services, and the peers that are declared as outside. At first that is everybody.
+struct Recorded(Vec<(Guest, Recording)>, Vec<Peers>);
 
 impl Site for Recorded {
     type Error = anyhow::Error;
@@ -59,7 +60,11 @@ impl Recorded {
             let recording = record(store, &guest.elf, &mut traffic, &options, carry_on).unwrap();
             (guest, recording)
         };
-        Recorded(guests.into_iter().map(recorded).collect())
+        Recorded(guests.into_iter().map(recorded).collect(), Peers::everybody().into())
+    }
+
+    fn declare_only(&mut self, outside: &[&str]) {
+        self.1 = outside.iter().map(|peers| peers.parse().unwrap()).collect();
     }
 
     /// Gives a service only the part of its run that `earlier` has.
@@ -99,6 +104,7 @@ impl Recorded {
         };
         let (start, others) = (service(&self.0[start]), self.0.iter().map(service));
         let scope = Scope::new(direction, query.policy, times, start, others).unwrap();
+        let scope = scope.with_outside(&self.1);
         let flow = follow(self, &scope, scope.first_query(query).unwrap()).unwrap();
         let outline = Outline::of(&flow, |id| self.open(id)).unwrap();
         let blocks = flow.to_blocks(&scope, &outline);
@@ -132,10 +138,19 @@ impl Recorded {
 
     /// For an unfinished run that is known to have been over by `time`.
     fn over_by(&self, service: usize, time: u64) -> Service {
-        let (recording, over_by) = (&self.0[service].1, Some(time));
-        let span = KnownSpan::of_recording(recording, Lifetime { over_by, ..Lifetime::default() });
+        self.with_lifetime(service, Lifetime { over_by: Some(time), ..Lifetime::default() })
+    }
+
+    /// For an unfinished run whose name a later one took at `time`.
+    fn replaced_at(&self, service: usize, time: u64) -> Service {
+        self.with_lifetime(service, Lifetime { replaced_at: Some(time), ..Lifetime::default() })
+    }
+
+    fn with_lifetime(&self, service: usize, lifetime: Lifetime) -> Service {
+        let recording = &self.0[service].1;
+        let span = futures::executor::block_on(KnownSpan::of_recording(recording, lifetime));
         let demand = Demand { direction: Direction::Sinks, times: Range::ALL, asked_at: u64::MAX };
-        demand.service(recording.id(), futures::executor::block_on(span).unwrap(), None)
+        demand.service(recording.id(), span.unwrap(), None)
     }
 
     /// Like `fates_of_sinks` for a socket of service 0, with only these `others`.
@@ -143,6 +158,7 @@ impl Recorded {
         let front = Service::new(self.0[0].1.id(), Range::ALL);
         let scope =
             Scope::new(Direction::Sinks, Policy::Data, Range::ALL, front, others.to_vec()).unwrap();
+        let scope = scope.with_outside(&self.1);
         let query = scope.first_query(Query { sources: on(socket), ..Query::default() }).unwrap();
         self.fates(&follow(self, &scope, query).unwrap())
     }
@@ -523,15 +539,19 @@ fn a_run_that_serves_on_beside_its_successor_stays_in_doubt_at_its_own_addresses
     let client = pass_on(&mut system, 5000, b"card");
     let mut site = Recorded::new(system.guests());
     site.end_early(1, &saved);
-    let back = Service {
-        replaced: Some(Range { first: replaced_at, last: u64::MAX }),
-        ..site.over_by(1, replaced_at)
-    };
+    let back = site.replaced_at(1, replaced_at);
     for (socket, fate) in
         [(client, Fate::Unsaved), (caller, Fate::Unsaved), (stranger, Fate::Unrecorded)]
     {
         assert_eq!(site.fates_beside(&[back], socket), [(0, fate, 4)]);
     }
+}
+
+/// Only the customers' network is declared as outside.
+fn beside_customers(system: &System) -> Recorded {
+    let mut site = Recorded::new(system.guests());
+    site.declare_only(&["192.0.2.0/24"]);
+    site
 }
 
 /// From service 0 to service 1, which sees it opened so many seconds later.
@@ -544,12 +564,9 @@ fn connect_through_translator(system: &mut System, stall: u64) -> [Socket; 2] {
 
 #[test]
 fn a_flow_through_an_address_translator_crosses_or_is_not_complete() {
-    for (stall, first_use, arrived, fate) in [
-        (0, 0, b"card", Fate::Ambiguous),
-        (300, 0, b"card", Fate::Ambiguous),
-        (0, 7200, b"card", Fate::Ambiguous),
-        (0, 0, b"cart", Fate::Unrecorded),
-    ] {
+    for (stall, first_use, arrived) in
+        [(0, 0, b"card"), (300, 0, b"card"), (0, 7200, b"card"), (0, 0, b"cart")]
+    {
         let mut system = System::with_services(2);
         system.accept(1, "192.0.2.9:4001");
         let [near, far] = connect_through_translator(&mut system, stall);
@@ -557,13 +574,13 @@ fn a_flow_through_an_address_translator_crosses_or_is_not_complete() {
         let client = system.accept(0, "192.0.2.1:4000");
         system.receive(client, b"card", Route::to(near));
         system.receive(far, arrived, TO_LOG);
-        let site = Recorded::new(system.guests());
+        let site = beside_customers(&system);
         let sinks = on(Socket { channel: TO_LOG.channel, ..far });
         let back =
             site.follow(1, Direction::Sources, Query { sinks, ..Query::default() }, Range::ALL);
         for (service, flow) in [site.sinks_of(client, Range::ALL), back].into_iter().enumerate() {
-            assert_eq!(site.fates(&flow), [(service, fate, 4)], "{stall} {first_use}");
-            assert_eq!(flow.is_complete(), fate == Fate::Unrecorded);
+            assert_eq!(site.fates(&flow), [(service, Fate::Unpaired, 4)], "{stall} {first_use}");
+            assert!(!flow.is_complete());
         }
     }
 }
@@ -580,7 +597,7 @@ fn flow_through_a_queue(seconds: u64) -> Flow {
     }
     let far = system.accept(1, "10.0.0.254:61000");
     system.receive(far, b"card", TO_LOG);
-    Recorded::new(system.guests()).sinks_of(client, Range::ALL)
+    beside_customers(&system).sinks_of(client, Range::ALL)
 }
 
 #[test]
@@ -611,8 +628,7 @@ fn are_complete_an_hour_apart(inputs: u64) -> [bool; 2] {
     }
     let far = system.accept(1, "10.0.0.254:61000");
     system.receive(far, b"card", TO_LOG);
-    let (site, sinks) =
-        (Recorded::new(system.guests()), on(Socket { channel: TO_LOG.channel, ..far }));
+    let (site, sinks) = (beside_customers(&system), on(Socket { channel: TO_LOG.channel, ..far }));
     let back = site.follow(1, Direction::Sources, Query { sinks, ..Query::default() }, Range::ALL);
     [site.sinks_of(client, Range::ALL).is_complete(), back.is_complete()]
 }
@@ -624,65 +640,57 @@ fn a_translated_connection_is_noticed_from_both_ends_though_they_are_an_hour_apa
 
 #[test]
 fn a_translated_connection_is_noticed_from_its_server_though_its_client_was_busy_meanwhile() {
-    let [forward, back] = are_complete_an_hour_apart(200_000);
-    assert!(!forward);
-    open_bug("K9", "it is called complete", || assert!(!back, "it is called complete"));
+    assert_eq!(are_complete_an_hour_apart(200_000), [false; 2]);
 }
 
 #[test]
-fn a_service_may_reach_itself_through_a_translator_but_not_by_passing_bytes_on() {
-    for (comes_back, fate) in [(true, Fate::Ambiguous), (false, Fate::Unrecorded)] {
-        let (mut system, address) = (System::with_services(1), |text: &str| text.parse().unwrap());
-        let clients = [5000, 5001].map(|port| {
-            let client = system.accept(0, "192.0.2.1:4000");
-            let near =
-                system.open(0, "connected", address("10.96.0.9:80"), ([10, 0, 0, 1], port).into());
-            system.receive(client, b"card", Route::to(near));
-            if comes_back {
-                let far = system.accept(0, "10.0.0.254:61000");
-                system.receive(far, b"card", TO_LOG);
-            } else {
-                system.receive(near, b"ok", Route::to(client));
-            }
-            client
-        });
-        assert_eq!(Recorded::new(system.guests()).fates_of_sinks(clients[0]), [(0, fate, 4)]);
-    }
+fn a_flow_is_not_complete_where_a_service_reaches_itself_through_a_translator() {
+    let (mut system, address) = (System::with_services(1), |text: &str| text.parse().unwrap());
+    let client = system.accept(0, "192.0.2.1:4000");
+    let near = system.open(0, "connected", address("10.96.0.9:80"), address("10.0.0.1:5000"));
+    system.receive(client, b"card", Route::to(near));
+    let far = system.accept(0, "10.0.0.254:61000");
+    system.receive(far, b"card", TO_LOG);
+    assert_eq!(beside_customers(&system).fates_of_sinks(client), [(0, Fate::Unpaired, 4)]);
 }
 
 #[test]
-fn a_paired_connection_with_the_same_bytes_is_not_taken_for_a_translated_one() {
-    let mut system = System::with_services(2);
-    pass_on(&mut system, 5000, b"card");
+fn an_unpaired_peer_is_settled_only_by_a_declaration_that_has_it() {
+    let mut system = System::with_services(1);
     let client = system.accept(0, "192.0.2.1:4001");
     let [peer, local] = ["192.0.2.7:80", "10.0.0.1:5001"].map(|text| text.parse().unwrap());
     let outside = system.open(0, "connected", peer, local);
     system.receive(client, b"card", Route::to(outside));
-    assert_eq!(Recorded::new(system.guests()).fates_of_sinks(client), [(0, Fate::Unrecorded, 4)]);
+    let mut site = Recorded::new(system.guests());
+    for (declared, fate) in [
+        (&[][..], Fate::Unpaired),
+        (&["192.0.2.1", "192.0.2.7:81", "::/0"], Fate::Unpaired),
+        (&["192.0.2.7"], Fate::Unrecorded),
+        (&["10.0.0.0/8", "192.0.2.7:80"], Fate::Unrecorded),
+        (&["192.0.2.0/24"], Fate::Unrecorded),
+    ] {
+        site.declare_only(declared);
+        let flow = site.sinks_of(client, Range::ALL);
+        assert_eq!(site.fates(&flow), [(0, fate, 4)], "{declared:?}");
+        assert_eq!(flow.is_complete(), fate == Fate::Unrecorded);
+    }
 }
 
 #[test]
-fn a_replaced_run_may_call_from_its_successors_host_unless_that_has_its_port() {
-    for (port, fate) in [(7001, Fate::Unsaved), (7000, Fate::Unrecorded)] {
-        let on_any_host = "127.0.0.1:9000".parse().unwrap();
-        let (mut system, stranger) = (System::with_services(3), "192.0.2.9:4001".parse().unwrap());
-        system.open(1, "open", stranger, on_any_host);
-        system.open(1, "open", stranger, ([10, 0, 0, 2], 7000).into());
-        let (saved, replaced_at) = (system.guests().remove(1), system.now() + 1);
-        system.wait(60);
-        system.open(2, "open", stranger, on_any_host);
-        system.open(2, "open", stranger, ([10, 0, 0, 2], port).into());
-        system.accept(0, "192.0.2.9:4000");
-        system.wait(5 * 3600);
-        let caller = system.accept(0, "10.0.0.2:4000");
-        system.receive(caller, b"echo", Route::to(caller));
-        let mut site = Recorded::new(system.guests());
-        site.end_early(1, &saved);
-        let replaced = Range { first: replaced_at, last: u64::MAX };
-        let old = Service { replaced: Some(replaced), ..site.over_by(1, replaced_at) };
-        let successor = Service::new(site.0[2].1.id(), replaced);
-        assert_eq!(site.fates_beside(&[old, successor], caller), [(0, fate, 4)]);
-    }
+fn a_replaced_run_may_call_from_its_host_until_it_is_known_to_be_over() {
+    let (mut system, stranger) = (System::with_services(2), "192.0.2.9:4001".parse().unwrap());
+    system.open(1, "open", stranger, ([10, 0, 0, 2], 7000).into());
+    let (saved, replaced_at) = (system.guests().remove(1), system.now() + 1);
+    system.wait(60);
+    system.accept(0, "192.0.2.9:4000");
+    system.wait(5 * 3600);
+    let caller = system.accept(0, "10.0.0.2:4000");
+    system.receive(caller, b"echo", Route::to(caller));
+    let mut site = Recorded::new(system.guests());
+    site.end_early(1, &saved);
+    let (replaced, over) = (site.replaced_at(1, replaced_at), site.over_by(1, replaced_at));
+    assert_eq!(site.fates_beside(&[replaced], caller), [(0, Fate::Unsaved, 4)]);
+    assert_eq!(site.fates_beside(&[over], caller), [(0, Fate::Unrecorded, 4)]);
 }
 
 #[test]
@@ -709,10 +717,8 @@ fn a_run_that_has_been_silent_for_hours_is_in_doubt_for_a_call_from_a_new_addres
     system.receive(client, b"card", Route::to(caller));
     let mut site = Recorded::new(system.guests());
     site.end_early(1, &saved);
-    let flow = site.sinks_of(client, Range::ALL);
-    open_bug("K8", "it is called complete", || {
-        assert!(!flow.is_complete(), "it is called complete")
-    });
+    site.declare_only(&["192.0.2.0/24"]);
+    assert!(!site.sinks_of(client, Range::ALL).is_complete());
 }
 
 #[test]

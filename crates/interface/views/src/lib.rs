@@ -32,7 +32,7 @@ pub use excerpt::event;
 pub use involved::{Involved, Marked, Sifting};
 pub use obstacle::{Obstacle, obstacle_to};
 pub use page::PageReader;
-pub use peers::{EventFilter, Hits, Peers};
+pub use peers::{EventFilter, Hits};
 pub use picture::PictureReader;
 pub use requests::{LastInput, Reach, Request, describe_reply, last_inputs, request_of};
 pub use search::{Search, search};

@@ -1,19 +1,8 @@
 //! Choosing events by who is at the other end of their connection.
 
-use std::net::{IpAddr, SocketAddr};
-use std::str::FromStr;
-
 use contrail_machine::Event;
-use contrail_query::Selector;
+use contrail_query::{Peers, Selector};
 use contrail_recording::{Error, Hit, Legend, Needle, Recording, Side};
-use ipnet::IpNet;
-
-/// A host, a network, or a host and a port.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Peers {
-    hosts: IpNet,
-    port: Option<u16>,
-}
 
 /// What an event must hold, and whom it must have come from or gone to.
 #[derive(Clone, Debug, Default)]
@@ -24,36 +13,14 @@ pub struct EventFilter {
 
 pub type Hits = Box<dyn Iterator<Item = Result<Hit, Error>> + Send>;
 
-impl FromStr for Peers {
-    type Err = &'static str;
-
-    fn from_str(written: &str) -> Result<Peers, Self::Err> {
-        let host = |address: IpAddr| IpNet::from(address.to_canonical());
-        if let Ok(end) = written.parse::<SocketAddr>() {
-            return Ok(Peers { hosts: host(end.ip()), port: Some(end.port()) });
-        }
-        let hosts = written.parse().map(host).or_else(|_| written.parse());
-        let hosts = hosts.map_err(|_| "write a peer as 10.1.2.3, 10.1.2.3:4567 or 10.1.0.0/16")?;
-        // Recordings never write IPv4 as IPv6.
-        let unmapped =
-            || IpNet::new(hosts.addr().to_canonical(), hosts.prefix_len().checked_sub(96)?).ok();
-        let is_mapped = hosts.addr() != hosts.addr().to_canonical();
-        Ok(Peers { hosts: is_mapped.then(unmapped).flatten().unwrap_or(hosts), port: None })
-    }
-}
-
-impl Peers {
-    pub(crate) fn include(
-        &self,
-        legend: &mut Legend,
-        side: Side,
-        event: &Event,
-    ) -> Result<bool, Error> {
-        Ok(legend.connection(side, event)?.is_some_and(|connection| {
-            self.hosts.contains(&connection.peer.ip())
-                && self.port.is_none_or(|port| port == connection.peer.port())
-        }))
-    }
+/// Whether the event is on a connection with one of the `peers`.
+pub(crate) fn is_with(
+    peers: Peers,
+    legend: &mut Legend,
+    side: Side,
+    event: &Event,
+) -> Result<bool, Error> {
+    Ok(legend.connection(side, event)?.is_some_and(|connection| peers.contains(connection.peer)))
 }
 
 impl EventFilter {
@@ -68,7 +35,7 @@ impl EventFilter {
         let mut legend = Legend::new(recording);
         let mut if_included = move |hit: Result<Hit, Error>| {
             let hit = hit?;
-            Ok(peers.include(&mut legend, side, &hit.event)?.then_some(hit))
+            Ok(is_with(peers, &mut legend, side, &hit.event)?.then_some(hit))
         };
         Box::new(hits.filter_map(move |hit| if_included(hit).transpose()))
     }
@@ -81,11 +48,6 @@ mod tests {
 
     use super::*;
     use crate::testing::echo;
-
-    #[test]
-    fn a_network_may_be_written_in_the_mapped_form() {
-        assert_eq!("::ffff:127.0.0.0/104".parse::<Peers>(), "127.0.0.0/8".parse());
-    }
 
     #[test]
     fn an_event_has_its_peer_though_its_connection_was_quiet_for_a_million_inputs() {

@@ -59,7 +59,7 @@ impl<'a> Sieve<'a> {
     pub(crate) fn passes(&mut self, event: &Event) -> Result<bool, Error> {
         let filter = &self.sifting.filter;
         if let Some(peers) = &filter.peers
-            && !peers.include(&mut self.legend, self.side, event)?
+            && !crate::peers::is_with(*peers, &mut self.legend, self.side, event)?
         {
             return Ok(false);
         }

@@ -8,8 +8,9 @@ use contrail_api::{
 };
 use contrail_client::{Client, Method};
 use contrail_launcher::testing::{TestCluster, await_stop};
-use contrail_query::{Policy, Query, Range, Selector, Term};
+use contrail_query::{Peers, Policy, Query, Range, Selector, Term};
 use contrail_recording::TrafficReader;
+use contrail_settings::Limits;
 use contrail_testkit::{Byte, Guest, System};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::de::DeserializeOwned;
@@ -27,7 +28,7 @@ fn from_the_feed() -> Query {
 }
 
 fn across(direction: Direction) -> Across {
-    Across { direction, names: None, labels: None, from: None, to: None }
+    Across { outside: Peers::everybody().into(), ..Across::new(direction) }
 }
 
 /// The recordings' IDs. They are named `PREFIX-0` and so on.
@@ -225,7 +226,8 @@ async fn searched(client: &Client, filter: &str) -> Vec<(String, usize)> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_commands_choose_recordings_by_name_label_and_time() {
-    let site = Site::start(1).await;
+    let outside_networks = vec!["192.0.2.0/24".parse().unwrap()];
+    let site = Site::with_limits(1, Limits { outside_networks, ..Limits::default() }).await;
     let ids = upload(&site, &System::shop(), "shop").await;
     for id in &ids[..2] {
         site.ok(&format!("recordings label {id} tier=front"), "").await;
@@ -245,9 +247,14 @@ async fn the_commands_choose_recordings_by_name_label_and_time() {
     assert_eq!(searched(&site.client, "labels=tier=front&to=2026-03-02").await.len(), 2);
 
     let back = "sources shop-0 --output 0- --text 9999 --across --json";
+    let undeclared = site.run(back, "").await;
+    assert_eq!(undeclared.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&undeclared.stderr).contains("`--outside 198.51.100.7`"));
+    let back = &format!("{back} --outside 198.51.100.7,10.0.0.3");
     assert_eq!(names(&json(back).await["inputs"]["listed"], "recording_name"), ["shop-1"; 2]);
     let front = json(&format!("{back} --label tier=front")).await;
     assert_eq!(names(&front["recordings"], "name"), ["shop-0", "shop-1"]);
+    assert_eq!(front["outside"], serde_json::json!(["198.51.100.7", "10.0.0.3", "192.0.2.0/24"]));
     for typo in ["--among shpo-*", "--label tier=frnot"] {
         assert_eq!(site.run(&format!("{back} {typo}"), "").await.status.code(), Some(2));
     }
@@ -313,7 +320,8 @@ async fn a_run_whose_saves_lag_makes_a_flow_incomplete_and_one_that_is_idle_does
     let mut traffic = TrafficReader::new(&guests[0].traffic[..]).unwrap();
     let front = site.record(&guests[0].elf, &mut traffic, 5000).await;
     let ask = async || {
-        let output = site.run(&format!("sinks {front} --input 4 --across --json"), "").await;
+        let question = format!("sinks {front} --input 4 --across --outside 0.0.0.0/0 --json");
+        let output = site.run(&question, "").await;
         let flow: Value = serde_json::from_slice(&output.stdout).unwrap();
         let legs = flow["legs"].as_array().unwrap().iter();
         let legs = Vec::from_iter(legs.map(|leg| [&leg["fate"], &leg["into_name"]]));

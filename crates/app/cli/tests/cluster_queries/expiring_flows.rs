@@ -124,8 +124,7 @@ async fn record_front_beside(site: &Site, recorder: &mut Recorder) -> String {
 
 /// A second call for one recording repeats the first.
 async fn submit_flow(client: &Client, recording: &str) -> Result<String, contrail_client::Error> {
-    let across =
-        Across { direction: Direction::Sinks, names: None, labels: None, from: None, to: None };
+    let across = Across::new(Direction::Sinks);
     let query = Spec::new(&Query::default());
     let body = NewQuery { recording: recording.into(), query, cold: true, across: Some(across) };
     submit_with_key(client, &body, recording).await

@@ -25,6 +25,8 @@ use crate::retention::{await_cleaning, newest_length};
 
 const SHOP: u16 = 7101;
 const BACKEND: u16 = 7102;
+/// The clients have the same addresses as the services.
+const OUTSIDE: &str = "--outside 127.0.0.0/8";
 
 struct Services {
     /// Without one, the runs go into folders.
@@ -128,8 +130,9 @@ async fn under_retention_a_flow_back_is_complete_unless_its_value_is_older_than_
     let (found, _) = services.json("events backend --outputs --contains card --all").await;
     let newest = &found["events"].as_array().unwrap().last().unwrap()["text"];
     let text = newest.as_str().unwrap().trim();
-    let (flow, _) =
-        services.json(&format!("sources backend --output 0- --text {text} --across")).await;
+    let (flow, _) = services
+        .json(&format!("sources backend --output 0- --text {text} --across {OUTSIDE}"))
+        .await;
     assert_eq!(flow["complete"], false, "an expired output may have had the text: {flow}");
     services.fetch("VG0", &mut old).await;
     assert!(!services.judge_back(&old).await);
@@ -232,7 +235,8 @@ impl Services {
     /// Whether the flow and the search are complete, if they answer. One that says so must be right.
     async fn judge(&self, shop: &str, Planted { value, clients }: &Planted) -> [Option<bool>; 2] {
         let input = self.input_with(shop, value).await;
-        let flow = format!("sinks {shop} --input {input} --text {value} --policy data --across");
+        let flow =
+            format!("sinks {shop} --input {input} --text {value} --policy data --across {OUTSIDE}");
         let search = format!("events * --outputs --matches ^{value}");
         let ((flow, is_success), (search, _)) = tokio::join!(self.json(&flow), self.json(&search));
         assert_eq!(flow["complete"] == true, is_success, "{flow}");
@@ -257,7 +261,8 @@ impl Services {
         let search = format!("events shop --outputs --matches ^{value}");
         let output = async || self.json(&search).await.0["events"][0]["number"].clone();
         eventually("it is saved", async || output().await.is_u64()).await;
-        let flow = format!("sources shop --output {} --text {value} --across", output().await);
+        let flow =
+            format!("sources shop --output {} --text {value} --across {OUTSIDE}", output().await);
         let (flow, is_complete) = self.json(&flow).await;
         assert_eq!(flow["complete"], is_complete, "{flow}");
         let planting = self.input_with("shop", value).await;

@@ -3,7 +3,7 @@
 use contrail_testkit::{Guest, System};
 use serde_json::{Value, json};
 
-use crate::harness::Folder;
+use crate::{harness::Folder, live::Recorder};
 
 fn recorded(guests: &[Guest], names: &[&str]) -> Folder {
     let folder = Folder::new();
@@ -30,6 +30,17 @@ fn spelled(events: &Value) -> Vec<String> {
 fn a_reply_is_traced_through_three_services_to_a_feed_and_the_feed_to_its_customers() {
     let folder = shop();
     let back = "contrail sources shop-gateway --output 0- --text 9999 --across";
+    let advice = ["ask again with `--outside 198.51.100.7`", "`outside_networks`"];
+    let undeclared: Value =
+        serde_json::from_str(&folder.fails(&format!("{back} --json"), 1, &advice)).unwrap();
+    assert_eq!(
+        (&undeclared["complete"], &undeclared["legs"][3]["fate"]),
+        (&false.into(), &"unpaired".into())
+    );
+    folder.fails(&format!("{back} --outside customers"), 2, &["write a peer as"]);
+
+    // The services' own network is declared too, and the flow still crosses it.
+    let back = &format!("{back} --outside 198.51.100.7,10.0.0.0/8");
     let sources = folder.json(&format!("{back} --json"));
     assert_eq!(spelled(&sources["inputs"]["listed"]), ["shop-pricing 9999"; 2]);
     assert_eq!(sources["inputs"]["listed"][0]["channel_info"]["peer"], "198.51.100.7:5000");
@@ -44,26 +55,48 @@ fn a_reply_is_traced_through_three_services_to_a_feed_and_the_feed_to_its_custom
     for line in [
         "shop-gateway got 8 bytes in 2 inputs from shop-pricing.\n",
         "store got 8 bytes in 2 inputs from shop-pricing.\n",
-        "shop-pricing got 8 bytes in 2 inputs from 198.51.100.7. The flow leaves there: the other end is unrecorded",
+        "shop-pricing got 8 bytes in 2 inputs from 198.51.100.7. The flow leaves there: the other end is outside",
+        "Declared as outside: 198.51.100.7, 10.0.0.0/8.\n",
         "\nshop-pricing  input ",
     ] {
         assert!(told.contains(line), "{told}");
     }
 
-    let on = "contrail sinks shop-pricing --input 0- --text 9999 --across";
+    let on = "contrail sinks shop-pricing --input 0- --text 9999 --across --outside 192.0.2.0/24";
     let groups = folder.json(&format!("{on} --group peer --json"))["outputs"]["groups"].take();
     let names = Vec::from_iter(
         groups.as_array().unwrap().iter().map(|it| [&it["name"], &it["recording_name"]]),
     );
     assert_eq!(json!(names), json!([["192.0.2.1", "shop-gateway"], ["192.0.2.3", "shop-gateway"]]));
-    let without_the_store = folder.ok(&format!("{on} --among 'shop-*'"));
+    let without_the_store =
+        folder.fails(&format!("{on} --among 'shop-*'"), 1, &["`--outside 10.0.0.3:7000`"]);
     assert!(
-        without_the_store.contains("to 10.0.0.3:7000. The flow leaves there"),
+        without_the_store.contains("to 10.0.0.3:7000. They were NOT FOLLOWED"),
         "{without_the_store}"
     );
     folder.fails(&format!("{on} --among 'shpo-*'"), 2, &["no folder of a recording fits"]);
     folder.fails(&format!("{on} --channel 100"), 2, &["cannot be used with"]);
     folder.fails(&format!("{on} --label a=b"), 2, &["on a cluster"]);
+}
+
+#[test]
+fn a_listener_declares_its_own_clients_as_outside() {
+    let folder = Folder::new();
+    let (kit, source) = ("../../../guests/kit/cc", "tests/cluster_queries/relay.c");
+    let own = env!("CARGO_MANIFEST_DIR");
+    folder.ok(&format!("{own}/{kit} -o guest.elf {own}/{source}"));
+    for (name, listener) in [("public", "127.0.0.1:0,outside"), ("private", "127.0.0.1:0")] {
+        let options = ["--out", name, "--", "127.0.0.1", "1"];
+        let recorder = Recorder::listening_on(listener, &folder, &options);
+        recorder.connect().ask("S0card");
+        recorder.connect().ask("G0");
+        recorder.stop();
+    }
+    let flow = |name| format!("contrail sinks {name} --input 0- --text card --across");
+    assert!(folder.ok(&flow("public")).contains("to 127.0.0.1. The flow leaves there"));
+    folder.fails(&flow("private"), 1, &["`--outside 127.0.0.1`"]);
+    let misspelt = "contrail record guest.elf --listen 127.0.0.1:0,outisde --out never";
+    folder.fails(misspelt, 2, &["only `outside` may follow a comma"]);
 }
 
 #[test]
@@ -100,7 +133,7 @@ fn a_folder_is_named_before_its_first_length_and_searched_once_its_recorder_is_k
     let folder = shop();
     folder.write("guest.elf", contrail_testkit::echo_elf(100));
     let options = ["--out", "shop-young", "--checkpoint-every", "3600s"];
-    let recorder = crate::live::Recorder::start_with(&folder, &options);
+    let recorder = Recorder::start_with(&folder, &options);
     recorder.connect().ask("card");
     folder.ok("timeout 120 sh -c 'until ls shop-young | grep -qx -e interim -e manifest; do sleep 0.1; done'");
     let search = || {

@@ -34,8 +34,12 @@ impl Recorder {
     }
 
     pub(crate) fn start_with(folder: &Folder, options: &[&str]) -> Recorder {
+        Recorder::listening_on("127.0.0.1:0", folder, options)
+    }
+
+    pub(crate) fn listening_on(listener: &str, folder: &Folder, options: &[&str]) -> Recorder {
         let mut process = Command::new(env!("CARGO_BIN_EXE_contrail"))
-            .args(["record", "guest.elf", "--listen", "127.0.0.1:0"])
+            .args(["record", "guest.elf", "--listen", listener])
             .args(options)
             .current_dir(folder.path(""))
             .stdout(Stdio::null())

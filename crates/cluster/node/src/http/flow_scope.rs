@@ -1,6 +1,6 @@
 //! Choosing the recordings, and their lengths, that a new query across services may look into.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use contrail_api::{
@@ -28,8 +28,6 @@ struct Runs {
     /// The run that is asked about, at the length that the flow is to go through.
     own: (SavedRecording, KnownSpan),
     others: Vec<(SavedRecording, KnownSpan)>,
-    /// The claims whose names later runs have taken.
-    superseded: HashSet<String>,
     /// The times of those that have saved nothing yet.
     newcomers: Vec<Range>,
 }
@@ -95,15 +93,12 @@ async fn widen(
     let (mut services, mut held) = (Vec::new(), HashMap::new());
     for (claim, span) in runs.all() {
         let found = demand.service(parse("recording ID", &claim.id)?, *span, earlier(claim));
-        services.push(if runs.superseded.contains(&claim.claim) {
-            found.superseded()
-        } else {
-            found
-        });
+        services.push(found);
         held.insert(found.recording, &claim.claim);
     }
     let own = services.remove(0);
     let mut scope = scope_with(own, services)?.with_newcomers(&runs.newcomers);
+    scope = scope.with_outside(&asked.outside).with_outside(service.outside_networks());
     if own.recording != question.recording {
         scope = scope.asked_about_shorter_length(start.facts.inputs.0);
     }
@@ -146,13 +141,7 @@ impl Runs {
             .filter(|it| asked.direction == Direction::Sinks && has_sources(it, start, query));
         let own = own.unwrap_or_else(|| SavedRecording { saved_until: None, ..start.clone() });
         let span = KnownSpan::of_claim(&own, &recordings);
-
-        let is_superseded = |claim: &&SavedRecording| {
-            let mut later = recordings.iter().filter(|it| it.started() > claim.started());
-            claim.is_unfinished() && later.any(|it| it.is_namesake_of(claim))
-        };
-        let superseded = recordings.iter().filter(is_superseded).map(|it| it.claim.clone());
-        Ok(Runs { own: (own, span), others, superseded: superseded.collect(), newcomers })
+        Ok(Runs { own: (own, span), others, newcomers })
     }
 
     fn all(&self) -> impl Iterator<Item = &(SavedRecording, KnownSpan)> {

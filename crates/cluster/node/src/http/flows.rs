@@ -89,10 +89,10 @@ async fn query_flow(
         let runs = flow.parts.iter().map(|part| part.runs.len() as u64).sum::<u64>();
         reader.allowance.reserve(runs * RUN_JSON_BYTES).await?;
     }
-    let policy = across.scope.policy();
+    let saved = across.clone();
     let view = move |flow: Flow| {
         let parts = if has_parts { flow.parts_for_api() } else { Vec::new() };
-        Ok(FlowSummary { parts, ..flow.summary(policy, outline) })
+        Ok(FlowSummary { parts, ..flow.summary(&saved.scope, outline) })
     };
     reader.view(turn, &across, flow, view).await
 }

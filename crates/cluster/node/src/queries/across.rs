@@ -12,8 +12,8 @@ use contrail_api::{Across, AnswerSummary, ApiError, ErrorCode, QueryStatus};
 use contrail_catalog::UploadId;
 use contrail_engine::{Admission, Class, Engine, QueryId, Run, Source};
 use contrail_flows::{Outline, Scope, Site};
-use contrail_query::Query;
 use contrail_query::sets::Block;
+use contrail_query::{Peers, Query};
 use contrail_recording::{Recording, RecordingId};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -69,6 +69,10 @@ impl SavedAcross {
 }
 
 impl Queries {
+    pub(crate) fn outside_networks(&self) -> &[Peers] {
+        &self.parts.limits.outside_networks
+    }
+
     /// `None` for an ordinary query.
     pub(crate) async fn across_of(
         &self,
@@ -133,13 +137,21 @@ impl Queries {
         let follow = move || {
             let Question { query, across, .. } = question;
             let scope = &across.as_ref().expect("the caller has checked").scope;
-            let flow = contrail_flows::follow(&site, scope, query)?;
-            let outline = Outline::of(&flow, |id| site.open(id))?;
+            let follow = |scope: &Scope| {
+                let flow = contrail_flows::follow(&site, scope, query.clone())?;
+                let outline = Outline::of(&flow, |id| site.open(id))?;
+                Ok::<_, Stop>((flow, outline))
+            };
+            let (flow, outline) = follow(scope)?;
             let blocks = flow.to_blocks(scope, &outline);
-            let earlier = told.and_then(|told| {
-                flow.earlier_blocks(scope, outline, |it| sha256_of(it).is_ok_and(|it| it == told))
-            });
-            Ok::<_, Stop>(earlier.unwrap_or(blocks))
+            let Some(told) = told else { return Ok(blocks) };
+            let is_told = |blocks: &[Block]| sha256_of(blocks).is_ok_and(|it| it == told);
+            if let Some(earlier) = flow.earlier_blocks(scope, outline, is_told) {
+                return Ok(earlier);
+            }
+            // Up to 0.3.0, a flow took every unpaired peer for outside. Its repair must give those bytes.
+            let (flow, outline) = follow(&scope.clone().with_outside(&Peers::everybody()))?;
+            Ok::<_, Stop>(flow.earlier_blocks(scope, outline, is_told).unwrap_or(blocks))
         };
         let crashed = |error| Stop::Failed(ApiError::new(ErrorCode::Crashed, error));
         for block in tokio::task::spawn_blocking(follow).await.map_err(crashed)?? {

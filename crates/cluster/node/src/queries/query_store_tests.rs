@@ -132,7 +132,7 @@ fn widest_flow() -> Record {
     let others = (0..999).map(|number| Service { can_grow: number > 0, ..service(length(number)) });
     let scope =
         Scope::new(direction, Policy::Data, Range::ALL, service(RECORDING), others).unwrap();
-    let asked = Across { direction, names: None, labels: None, from: None, to: None };
+    let asked = Across::new(direction);
     let across = Some(SavedAcross { asked, scope, claims: Vec::new() }.into());
     let job = Job::Query(Question { across, ..Question::new(RECORDING, Query::default()) });
     Record::new("ann".into(), idempotency_key("ann", b"key"), job)

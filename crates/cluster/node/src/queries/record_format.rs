@@ -164,7 +164,7 @@ mod tests {
         let (recording, direction) = (RecordingId([7; 32]), Direction::Sinks);
         let service = Service::new(recording, Range::ALL);
         let scope = Scope::new(direction, Policy::Data, Range::ALL, service, []).unwrap();
-        let asked = Across { direction, names: None, labels: None, from: None, to: None };
+        let asked = Across::new(direction);
         let across = Some(SavedAcross { asked, scope, claims: Vec::new() }.into());
         let job = Job::Query(Question { across, ..Question::new(recording, Query::default()) });
         let stored = serde_json::json!(Record::new("ann".into(), "key".into(), job.clone()));

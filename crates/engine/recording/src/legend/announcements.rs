@@ -29,6 +29,7 @@ pub(super) struct Announcement {
     channel: Channel,
     /// A traffic file may open a connection without giving its ends.
     pub(super) info: Option<ChannelInfo>,
+    is_from_outside: bool,
     event: Event,
 }
 
@@ -71,9 +72,10 @@ pub(super) fn announced_in(
     bytes: &mut EventBytes,
 ) -> Result<Vec<Announcement>, Error> {
     let bytes = if event.len <= LONGEST_MESSAGE { bytes.of(&event)? } else { &[] };
-    let announcement = |line| {
+    let announcement = |line: &str| {
         let (channel, info) = parse(line, side)?;
-        Some(Announcement { channel, info, event })
+        let is_from_outside = line.starts_with("open ") && line.ends_with(" outside");
+        Some(Announcement { channel, info, is_from_outside, event })
     };
     Ok(String::from_utf8_lossy(bytes).split('\n').filter_map(announcement).collect())
 }
@@ -81,9 +83,9 @@ pub(super) fn announced_in(
 impl Announcement {
     pub(super) fn connection(&self) -> Option<Connection> {
         let Some(ChannelInfo::Connection { peer, local, dialled }) = self.info else { return None };
-        let connection =
-            Connection { channel: self.channel, peer, local, dialled, opening: self.event };
-        (self.channel < ARGUMENTS_CHANNEL).then_some(connection)
+        let Announcement { channel, is_from_outside, event: opening, .. } = *self;
+        let connection = Connection { channel, peer, local, dialled, is_from_outside, opening };
+        (channel < ARGUMENTS_CHANNEL).then_some(connection)
     }
 
     /// What its entry in a table takes.

@@ -45,7 +45,7 @@ impl Addresses {
     }
 
     fn verb(&self) -> String {
-        verb(self.dialled).into()
+        if self.dialled { "connected " } else { "open " }.into()
     }
 }
 
@@ -121,32 +121,6 @@ impl Recording {
         Ok(found.into_values().collect())
     }
 
-    /// The connections that it has `dialled`, or else accepted, within the ascending `spans` of time and
-    /// from the input `first_input` on. It stops after the notice that brings them to `limit`.
-    pub fn openings(
-        &self,
-        dialled: bool,
-        spans: &[Range],
-        first_input: u64,
-        limit: usize,
-    ) -> Result<Vec<Connection>, Error> {
-        let (mut selector, mut found) = (notices_within(spans), Vec::new());
-        selector.terms.iter_mut().for_each(|term| term.events.first = first_input);
-        let mut bytes = self.event_bytes(Side::Inputs);
-        for hit in self.search(Side::Inputs, &selector, verb(dialled).as_bytes()) {
-            let event = hit?.event;
-            if spans.iter().any(|span| span.contains(event.time.0)) {
-                let announced = announced_in(Side::Inputs, event, &mut bytes)?;
-                let connections = announced.iter().filter_map(|one| one.connection());
-                found.extend(connections.filter(|one| one.dialled == dialled));
-            }
-            if found.len() >= limit {
-                break;
-            }
-        }
-        Ok(found)
-    }
-
     /// The inputs on the control channel within `time`, which may be empty.
     pub fn notices(&self, time: Range) -> Events {
         self.events(
@@ -154,10 +128,6 @@ impl Recording {
             &notices_within((time.first <= time.last).then_some(time).as_slice()),
         )
     }
-}
-
-fn verb(dialled: bool) -> &'static str {
-    if dialled { "connected " } else { "open " }
 }
 
 /// The `spans` ascend.
