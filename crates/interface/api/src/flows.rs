@@ -133,7 +133,7 @@ pub struct FlowLeg {
     pub told: String,
 }
 
-/// The bytes of one recording that have one fate. An incomplete flow may end with an `unsaved` part that has none.
+/// The bytes of one recording that have one fate.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FlowPart {
     pub recording: String,

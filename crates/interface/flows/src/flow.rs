@@ -174,20 +174,7 @@ impl Flow {
             into: into.map(|id| id.to_string()),
             runs: runs.iter().map(|run| [Big(run.first), Big(run.last)]).collect(),
         };
-        // The commands of 0.2.0 know only the fates that stand for a bound, and only from the parts.
-        let bounds = [Fate::NotFollowed, Fate::Unsaved, Fate::Expired];
-        let looks_complete = !self.parts.iter().any(|it| bounds.contains(&it.fate));
-        let empty = Part {
-            recording: self.recordings[0],
-            fate: Fate::Unsaved,
-            into: None,
-            runs: Vec::new(),
-        };
-        self.parts
-            .iter()
-            .chain((looks_complete && !self.is_complete()).then_some(&empty))
-            .map(part)
-            .collect()
+        self.parts.iter().map(part).collect()
     }
 
     /// Takes the summary's parts. Only its legs tell of gaps.
@@ -198,7 +185,6 @@ impl Flow {
             let into = into.map(|id| id.parse()).transpose()?;
             parts.push(Part { recording: recording.parse()?, fate, into, runs });
         }
-        parts.retain(|part| !part.runs.is_empty());
         let recordings =
             summary.recordings.iter().map(|it| it.id.parse()).collect::<Result<_, _>>()?;
         Ok(Flow { direction: summary.direction, recordings, parts, gaps: Vec::new() })

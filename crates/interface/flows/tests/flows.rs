@@ -111,12 +111,7 @@ impl Recorded {
         let stored = Vec::from_iter(blocks.iter().flat_map(|it| it.bytes().to_vec()));
         let (stored_flow, stored_outline) = Flow::from_blocks(&scope, &stored).unwrap();
         assert_eq!(stored_flow, flow);
-        // That is how the commands of 0.2.0 tell.
-        let bounds = [Fate::NotFollowed, Fate::Unsaved, Fate::Expired];
-        assert_ne!(
-            flow.parts_for_api().iter().any(|it| bounds.contains(&it.fate)),
-            flow.is_complete()
-        );
+        assert_eq!(flow.parts_for_api().len(), flow.parts.len());
         assert_eq!(serde_json::json!(stored_outline), serde_json::json!(outline));
         flow
     }
