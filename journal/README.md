@@ -57,6 +57,7 @@ The problems that they describe are still real.
 - [Findings that do not fit](findings-within-a-budget.md) †
 - [Explaining a flow](explain.md), [doing so from the linked graph](linked-explanations.md), and [interpreting only slices](explaining-in-slices.md)
 - [Look-ups, the state and branches](questions.md), and [answering those from the graph](questions-from-the-graph.md)
+- [`--field`: every possible value, or the user's framing](field-framing.md)
 
 ## Recordings and the store
 

@@ -160,3 +160,7 @@ def test_events_are_searched_by_expression_and_an_answer_is_grouped_by_a_field(l
     assert sum(groups.values()) == len(outputs)
     with pytest.raises(contrail.ContrailError, match="unclosed group"):
         answer.groups("output", field="(")
+    with pytest.raises(contrail.ContrailError, match="unclosed group"):
+        answer.groups("output", field="E", framing=("^ETA", "("))
+    with pytest.raises(contrail.ContrailError, match="needs a field"):
+        answer.groups("output", "word", framing="lines")

@@ -157,6 +157,25 @@ test("a search takes any case or an expression, and Sift groups by a field", asy
   await expect(region(page, "outputs")).toContainText("10 of 600 outputs");
 });
 
+test("Sift takes a preset or expressions for the framing of a field", async ({ page, folder }) => {
+  const requests = ["to=ann\nGET ", "1\n", "to=bob\n"].map((text, at) => message(at, 1, text));
+  const recording = await record(join(folder, "framed"), "tests/echo.c", requests);
+  await serve(recording, async (link) => {
+    await page.goto(link);
+    await button(page, "What did the inputs touch?").click();
+    await button(page, "sift outputs").click();
+    await button(page, "field").click();
+    await search(page, { field: "to=(\\w+)" });
+    const groups = region(page, "Groups").getByRole("row").getByRole("button");
+    await expect(groups).toHaveText(["ann", "bob"]);
+    await button(page, "lines").click();
+    await expect(groups).toHaveText(["(no match)", "ann", "bob"]);
+    await button(page, "custom").click();
+    await search(page, { requests: "ann", replies: "ann" });
+    await expect(groups).toHaveText(["ann or bob"]);
+  });
+});
+
 test("a wide question is not asked as if it heeded a peer", async ({ page }) => {
   await page.locator("[name=peer]").fill("10.9.9.9");
   await expect(button(page, "What did the inputs touch?")).toBeDisabled();

@@ -14,7 +14,7 @@ from contrail.search import Search, search_parameters
 from contrail.sets import Decoder, Group, damaged, frames
 from contrail.sifting import await_answer, sifted_events, sifted_groups
 from contrail.transport import STREAM_SILENCE_SECONDS, ContrailError, Transport
-from contrail.values import Event, Grain, Grouping, KeptFrom, Policy, Row, Side, Size
+from contrail.values import Event, Framing, Grain, Grouping, KeptFrom, Policy, Row, Side, Size
 
 if TYPE_CHECKING:
     import duckdb
@@ -99,13 +99,16 @@ class Answer:
         by: Grouping | None = None,
         *,
         field: str | None = None,
+        framing: Framing | None = None,
         contains: str | bytes = b"",
         **search: Unpack[Search],
     ) -> dict[str, int]:
         """How many of those events each group has, the largest first. In place of `by`, `field`
-        is a regular expression whose first group names an event's group. An event with no match
-        goes with the latest one before it on its channel that has one."""
-        return sifted_groups(self._transport, *self._sifting(side, contains, search), by, field)
+        is a regular expression whose first group names an event's group. On a shared connection
+        an event gets every value that it could have, as in `ann or bob`, unless `framing` says
+        where requests and replies begin."""
+        path, params = self._sifting(side, contains, search)
+        return sifted_groups(self._transport, path, params, by, field, framing)
 
     def rows(self) -> Iterator[Row]:
         """The rows as they become final, with no gap or repeat if a node fails meanwhile."""

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, Unpack
 from contrail.search import Search, search_parameters
 from contrail.sifting import await_answer, sifted_events, sifted_groups
 from contrail.transport import ContrailError, Transport
-from contrail.values import Event, Grouping, KeptFrom, Policy
+from contrail.values import Event, Framing, Grouping, KeptFrom, Policy
 
 
 class Leg(NamedTuple):
@@ -82,12 +82,14 @@ class Flow:
         by: Grouping | None = None,
         *,
         field: str | None = None,
+        framing: Framing | None = None,
         contains: str | bytes = b"",
         partial: bool = False,
         **search: Unpack[Search],
     ) -> dict[str, int]:
         """As `Answer.groups`, for all the recordings together."""
-        return sifted_groups(self._transport, *self._sifting(contains, search, partial), by, field)
+        path, params = self._sifting(contains, search, partial)
+        return sifted_groups(self._transport, path, params, by, field, framing)
 
     def cancel(self) -> None:
         self._transport.call("POST", f"/v1/queries/{self.id}/cancel")

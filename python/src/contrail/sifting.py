@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from contrail.transport import ContrailError, Transport
-from contrail.values import Event, Grouping, Size
+from contrail.values import Event, Framing, Grouping, Size
 
 STATUS_SECONDS = 0.2
 
@@ -31,11 +31,20 @@ def sifted_events(transport: Transport, path: str, params: dict[str, Any]) -> It
 
 
 def sifted_groups(
-    transport: Transport, path: str, params: dict[str, Any], by: Grouping | None, field: str | None
+    transport: Transport,
+    path: str,
+    params: dict[str, Any],
+    by: Grouping | None,
+    field: str | None,
+    framing: Framing | None,
 ) -> dict[str, int]:
     if by is None and field is None:
         raise ValueError("give `by` or `field`")
     params = params | {"group": by, "field": field}
+    if isinstance(framing, tuple):
+        params["requests"], params["replies"] = framing
+    else:
+        params["framing"] = framing
     groups = _whole(transport.call("GET", path, params=params))["groups"]
     return {group["name"]: int(group["events"]) for group in groups}
 

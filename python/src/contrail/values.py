@@ -8,6 +8,8 @@ Side = Literal["input", "output"]
 Policy = Literal["copy", "data", "table", "index"]
 Grain = Literal["byte", "event"]
 Grouping = Literal["word", "channel", "minute", "peer", "port"]
+Framing = Literal["http", "lines"] | tuple[str, str]
+"""A protocol, or regular expressions for the first line of a request and of a reply."""
 Range = tuple[int, int]
 """The first and the last, both included."""
 

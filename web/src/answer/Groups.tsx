@@ -27,6 +27,7 @@ export function Groups({ groups, grouping, side, chosen }: Props) {
       ? groups.toSorted((one, other) => byName.compare(one.name, other.name))
       : groups;
   const named = groups.filter(({ name }) => name !== OTHERS).length;
+  const canList = (name: string) => grouping !== "field" || name !== OTHERS;
   return (
     <section className="panel column" aria-label="Groups">
       <div className="column-head row">
@@ -48,11 +49,13 @@ export function Groups({ groups, grouping, side, chosen }: Props) {
               <tr
                 key={name}
                 aria-current={name === chosen}
-                onClick={() => go(amended({ within: name === chosen ? "" : name, after: "" }))}
+                onClick={() =>
+                  canList(name) && go(amended({ within: name === chosen ? "" : name, after: "" }))
+                }
               >
                 <td className="number">{digits(events)}</td>
                 <td>
-                  <button type="button" className="quiet">
+                  <button type="button" className="quiet" disabled={!canList(name)}>
                     {name}
                   </button>
                 </td>

@@ -24,19 +24,20 @@ export function useAnswerEvents(id: string, query: Sifting) {
 
 export function Sift({ status, side }: { status: QueryStatus; side: Side }) {
   const { settings } = useAddress();
-  const sifting = siftingIn(settings);
-  const { group } = sifting;
+  const { ungrouped, grouping } = siftingIn(settings);
+  const { group } = grouping;
   const [within, after] = [group && settings.within, whole(settings.after)];
   const after_in = after && settings.after_in;
   // All the groups come with the first page, and need not come again with the others.
-  const firstPage = { side, ...sifting };
+  const firstPage = { side, ...ungrouped, ...grouping };
   const groups = useAnswerEvents(status.id, firstPage);
   const request = useAnswerEvents(
     status.id,
     within || after
       ? {
-          ...firstPage,
-          ...(!within && { group: undefined, field: undefined }),
+          side,
+          ...ungrouped,
+          ...(within && grouping),
           within,
           after,
           after_in,

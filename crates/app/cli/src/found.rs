@@ -6,7 +6,7 @@ use contrail_api::{Big, EventGroup, not_followed};
 use contrail_machine::Event;
 use contrail_query::Query;
 use contrail_recording::{EventBytes, Legend, Needle, Recording, Side};
-use contrail_views::{Involved, LastInput, Marked, Reach, Sifting};
+use contrail_views::{BETWEEN_ALTERNATIVES, Involved, LastInput, Marked, Reach, Sifting};
 use indicatif::HumanCount;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -100,10 +100,11 @@ pub(crate) fn totals(involved: &Involved) -> Value {
 pub(crate) fn print_matching(
     side: Side,
     totals: &Involved,
-    Sifting { filter, grouping, within, .. }: &Sifting,
+    sifting: &Sifting,
     parts: Vec<Found>,
     style: &Style,
 ) -> anyhow::Result<()> {
+    let Sifting { filter, grouping, within, .. } = sifting;
     let matching = HumanCount(totals.matching);
     match (&filter.needle, filter.peers.is_some() || within.is_some()) {
         (needle, false) if needle.is_everywhere() => {}
@@ -117,9 +118,23 @@ pub(crate) fn print_matching(
     }
     output::line("")?;
     match grouping.is_some() && within.is_none() {
-        true => print_groups(side, totals),
-        false => print_each(parts, style, Reach::VIEW, |listed| listed.text(style)),
+        true => print_groups(side, totals)?,
+        false => print_each(parts, style, Reach::VIEW, |listed| listed.text(style))?,
     }
+    let is_in_doubt = |group: &EventGroup| {
+        group.name.contains(BETWEEN_ALTERNATIVES) || group.name == contrail_views::EXPIRED_VALUES
+    };
+    if sifting.field.is_none() || !totals.groups.iter().any(is_in_doubt) {
+        return Ok(());
+    }
+    output::line(match sifting.framing {
+        None => {
+            "\nSome of these events could have any of several values. --framing http or lines, or --requests with --replies, tells them apart."
+        }
+        Some(_) => {
+            "\nSome of these events could have any of several values, since their messages have several, do not follow the framing, or have partly expired."
+        }
+    })
 }
 
 fn print_each(
@@ -146,17 +161,16 @@ fn print_each(
 }
 
 fn print_groups(side: Side, totals: &Involved) -> anyhow::Result<()> {
-    let mut rest = totals.matching;
     for EventGroup { name, events, first, recording_name } in &totals.groups {
-        rest -= events.0;
         let events = HumanCount(events.0).to_string();
         let place = recording_name.as_ref().map_or(String::new(), |name| format!(" of {name}"));
         output::line(format!("{events:>12}  {name:<24}  the first is {side} {}{place}", first.0))?;
     }
-    match rest {
+    match totals.further_groups as u64 {
         0 => Ok(()),
-        _ => output::line(format!(
-            "... and {rest} more in smaller groups; --limit or --all lists them"
+        rest => output::line(format!(
+            "... and {}; --limit or --all lists them",
+            counted(rest, "more group")
         )),
     }
 }
@@ -238,6 +252,7 @@ impl Found {
         }
         let mut totals = Involved::default();
         totals.groups = std::mem::take(&mut self.involved.groups);
+        totals.further_groups = self.involved.further_groups;
         totals.add_counts(&self.involved);
         print_matching(self.side, &totals, &self.sifting.clone(), vec![self], style)
     }

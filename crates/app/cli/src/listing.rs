@@ -1,7 +1,7 @@
 //! Choosing events, and showing them to a person or as JSON.
 
 use anyhow::anyhow;
-use contrail_api::{Big, EventSearch, EventSide, Excerpt, Grouping, Moment, Order};
+use contrail_api::{Big, EventSearch, EventSide, Excerpt, Framing, Grouping, Moment, Order};
 use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
 use contrail_query::{Peers, Range, Term};
 use contrail_recording::{ChannelInfo, EventBytes, Legend, Matching, Needle, Recording, Side};
@@ -63,10 +63,20 @@ pub(crate) struct Sift {
     /// Count the events by their first word, their channel, their minute, their peer or their port
     #[arg(long, value_name = "word|channel|minute|peer|port", value_parser = values::word::<Grouping>)]
     group: Option<Grouping>,
-    /// Count the events by what this regular expression's first group takes from each, or else from the latest event before it on its channel that matches
+    /// Count the events by what this regular expression's first group takes from their messages. On a shared connection that may be `ann or bob`
     #[arg(long, value_name = "REGEX", allow_hyphen_values = true)]
     field: Option<String>,
-    /// List the events of the group that has this name
+    /// Say how connections divide into requests and replies, so that each byte gets the field of its own request
+    #[arg(long, value_name = "http|lines", value_parser = values::word::<Framing>, requires = "field")]
+    framing: Option<Framing>,
+    /// In place of --framing: a request begins at each line that this regular expression matches
+    #[arg(long, value_name = "REGEX", allow_hyphen_values = true, conflicts_with = "framing")]
+    #[arg(requires_all = ["field", "replies"])]
+    requests: Option<String>,
+    /// With --requests: a reply begins at each line that this regular expression matches
+    #[arg(long, value_name = "REGEX", allow_hyphen_values = true, requires = "requests")]
+    replies: Option<String>,
+    /// List the events of the group that has this name, or that could have this value of the field
     #[arg(long, value_name = "NAME", allow_hyphen_values = true)]
     within: Option<String>,
 }
@@ -140,7 +150,9 @@ impl Sift {
             event_bytes_max: Some(room),
             ..Sifting::default()
         };
-        let sifting = sifting.grouped(self.group, self.field.as_deref(), self.search.ignore_case);
+        let (requests, replies) = (self.requests.as_deref(), self.replies.as_deref());
+        let sifting = (sifting.grouped(self.group, self.field.as_deref(), self.search.ignore_case))
+            .and_then(|it| it.framed(self.framing, requests, replies, self.search.ignore_case));
         let problem = match sifting {
             Err(problem) => problem,
             Ok(Sifting { grouping: None, within: Some(_), .. }) => {

@@ -207,6 +207,16 @@ pub enum Grouping {
     Field,
 }
 
+/// How the bytes of a connection divide into requests and replies, which must come in the same order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Framing {
+    /// HTTP/1.0 and HTTP/1.1.
+    Http,
+    /// Each request and each reply is one line.
+    Lines,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
@@ -223,9 +233,16 @@ pub struct AnswerEventsRequest {
     pub peer: Option<String>,
     pub order: Option<Order>,
     pub group: Option<Grouping>,
-    /// Groups by this regular expression's first group, or else by its whole match. An event with no
-    /// match takes the value of the latest one before it on its channel, of either side, that has one.
+    /// Groups by this regular expression's first group, or else by its whole match. Without a framing, an
+    /// event gets every value that its connection allows, as in `ann or bob`.
     pub field: Option<String>,
+    /// Gives each byte the `field` of its own request. An event is counted in the group of each of its bytes.
+    #[param(inline)]
+    pub framing: Option<Framing>,
+    /// In place of `framing`, a regular expression for the first line of each request.
+    pub requests: Option<String>,
+    /// With `requests`, a regular expression for the first line of each reply.
+    pub replies: Option<String>,
     /// With `group`, only the events of the group that has this name.
     pub within: Option<String>,
     /// The number of the previous page's last event.

@@ -30,8 +30,8 @@ pub use flows::{
 };
 pub use investigation::{
     AnswerEvents, AnswerEventsRequest, BitField, Candidates, Crash, DecisionLine, Decisions,
-    DecisionsRequest, EventGroup, Frame, Grouping, Operand, Order, ReplyRequest, RequestOfReply,
-    Suspect, Variable, VariableRequest,
+    DecisionsRequest, EventGroup, Frame, Framing, Grouping, Operand, Order, ReplyRequest,
+    RequestOfReply, Suspect, Variable, VariableRequest,
 };
 pub use known_span::{
     Gaps, KnownSpan, Lifetime, Present, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,

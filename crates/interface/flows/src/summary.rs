@@ -102,11 +102,9 @@ impl Flow {
             }
             take(SiftedPart { recording, name, involved, sifting: own })?;
         }
-        totals.groups = groups.into_values().collect();
-        totals.groups.sort_by_cached_key(|it| (Reverse(it.events.0), it.first.0, it.name.clone()));
-        if !sifting.lists_every_group {
-            totals.groups.truncate(sifting.limit);
-        }
+        let mut groups = Vec::from_iter(groups.into_values());
+        groups.sort_by_cached_key(|it| (Reverse(it.events.0), it.first.0, it.name.clone()));
+        totals.set_groups(groups, sifting);
         Ok(totals)
     }
 

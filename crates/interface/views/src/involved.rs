@@ -12,6 +12,7 @@ use contrail_query::{Grain, Observed, Query, Range, RunSet};
 use contrail_recording::{Error, Expression, Recording, Side, identities, regular_expression};
 
 use crate::ends::RunWalk;
+use crate::fields::{Fields, Framing};
 use crate::requests::last_before;
 use crate::sieve::{Groups, Sieve};
 use crate::{EVENTS_PER_CLOCK_READING, Ends, EventFilter, Obstacle, Stop, excerpt};
@@ -30,6 +31,8 @@ pub struct Sifting {
     pub grouping: Option<Grouping>,
     /// What [`Grouping::Field`] takes its names from.
     pub field: Option<Expression>,
+    /// Without it, an event gets every value of the field that it could have.
+    pub framing: Option<Framing>,
     /// Only the events of the group that has this name match.
     pub within: Option<String>,
     /// The list begins after this event.
@@ -58,7 +61,10 @@ pub struct Involved {
     pub skipped: u64,
     /// The first batch of the others, or a later one after [`Involved::list_more`].
     pub listed: Vec<Marked>,
+    /// The largest first. With a field, an event may be counted in several.
     pub groups: Vec<EventGroup>,
+    /// How many more there are than the limit allows.
+    pub further_groups: usize,
     pub cut_short: bool,
     rest: Rest,
 }
@@ -219,14 +225,24 @@ impl Involved {
     ) -> Result<Involved, Error> {
         let mut groups = Groups::new(sifting);
         let mut involved = Involved::count(recording, side, grain, runs, sifting, &mut groups)?;
-        if let Some(mut frequent) = groups.for_a_second_pass().filter(|_| !involved.cut_short) {
+        let may_lack_a_group = !involved.cut_short && sifting.field.is_none();
+        if let Some(mut frequent) = groups.for_a_second_pass().filter(|_| may_lack_a_group) {
             let runs = involved.rest.runs.clone();
             let again = Involved::count(recording, side, grain, runs, sifting, &mut frequent)?;
             if !again.cut_short {
                 (involved, groups) = (again, frequent);
             }
         }
-        Ok(Involved { groups: groups.largest(sifting), ..involved })
+        involved.set_groups(groups.into_list(sifting), sifting);
+        Ok(involved)
+    }
+
+    /// Keeps as many of the first `groups` as the sifting lists.
+    pub fn set_groups(&mut self, mut groups: Vec<EventGroup>, sifting: &Sifting) {
+        let limit = if sifting.lists_every_group { usize::MAX } else { sifting.limit };
+        self.further_groups = groups.len().saturating_sub(limit);
+        groups.truncate(limit);
+        self.groups = groups;
     }
 
     fn count(
@@ -254,13 +270,15 @@ impl Involved {
         let after = sifting.after.map(|number| recording.event(side, number)).transpose()?;
         let after = after.flatten().map(|event| sifting.rank(&Marked::among(event, grain, &runs)));
         let mut walk = RunWalk(&runs);
-        let mut sieve = Sieve::new(recording, side, grain, &runs, sifting, &with_a_part)?;
+        let mut sieve = Sieve::new(recording, side, sifting, &with_a_part);
+        let mut fields = sifting.fields(recording, side, grain, &runs, &mut sieve)?;
         for event in recording.events_among(side, grain, &runs) {
             let event = event?;
             let reads_clock =
                 needs_bytes || involved.events.is_multiple_of(EVENTS_PER_CLOCK_READING);
             let is_too_long = sifting.event_bytes_max.is_some_and(|max| u64::from(event.len) > max);
             if (needs_bytes && is_too_long)
+                || (sifting.field.is_some() && fields.is_none())
                 || reads_clock && sifting.deadline.is_some_and(|deadline| Instant::now() > deadline)
             {
                 involved.cut_short = true;
@@ -274,6 +292,7 @@ impl Involved {
             involved.times = Some((involved.times.map_or(time, |(first, _)| first), time));
 
             if !sieve.passes(&event)?
+                || fields.as_mut().is_some_and(|it| !it.count(&event, sifting.within.as_deref()))
                 || sieve.group_of(&event)?.is_some_and(|name| !groups.add(name, &event, sifting))
             {
                 continue;
@@ -289,6 +308,9 @@ impl Involved {
             }
         }
         sifting.keep_the_first(&mut involved.listed, batch);
+        if let Some(fields) = fields {
+            groups.fill(fields.into_groups(sifting.within.as_deref()));
+        }
         let events = sifting.limit.min((involved.matching - involved.skipped) as usize);
         involved.rest = Rest { grain, runs, with_a_part, events };
         Ok(Involved { channels: channels.len(), ..involved })
@@ -312,12 +334,21 @@ impl Involved {
             runs[0].first = runs[0].first.max(next);
         }
         let batch = BATCH_EVENTS.min(*events);
-        let mut sieve = Sieve::new(recording, side, *grain, runs, sifting, with_a_part)?;
+        let (mut sieve, within) =
+            (Sieve::new(recording, side, sifting, with_a_part), sifting.within.as_deref());
+        let mut fields = match within {
+            Some(_) => Sifting { deadline: None, ..sifting.clone() }
+                .fields(recording, side, *grain, runs, &mut sieve)?,
+            None => None,
+        };
         for event in recording.events_among(side, *grain, runs) {
             let marked = Marked::among(event?, *grain, runs);
             if sifting.rank(&marked) > sifting.rank(&last)
                 && sieve.passes(&marked.event)?
-                && (sifting.within.is_none() || sieve.group_of(&marked.event)? == sifting.within)
+                && match &mut fields {
+                    Some(fields) => fields.count(&marked.event, within),
+                    None => within.is_none() || sieve.group_of(&marked.event)? == sifting.within,
+                }
             {
                 self.listed.push(marked);
             }
@@ -351,14 +382,59 @@ impl Sifting {
         Ok(Sifting { grouping, field, ..self })
     }
 
+    /// Frames the field's messages by a `preset`, or by expressions for the first lines of requests and of replies.
+    pub fn framed(
+        self,
+        preset: Option<contrail_api::Framing>,
+        requests: Option<&str>,
+        replies: Option<&str>,
+        ignores_case: bool,
+    ) -> Result<Sifting, String> {
+        let framing = match (preset, requests, replies) {
+            (None, None, None) => return Ok(self),
+            _ if self.field.is_none() => return Err("a framing needs a field to group by".into()),
+            (Some(contrail_api::Framing::Http), None, None) => Framing::Http,
+            (Some(contrail_api::Framing::Lines), None, None) => Framing::Lines,
+            (None, Some(requests), Some(replies)) => Framing::FirstLines {
+                requests: regular_expression(requests, ignores_case)?,
+                replies: regular_expression(replies, ignores_case)?,
+            },
+            _ => {
+                return Err(
+                    "give either a framing, or expressions for both requests and replies".into()
+                );
+            }
+        };
+        Ok(Sifting { framing: Some(framing), ..self })
+    }
+
     pub(crate) fn is_within(&self, group: &str) -> bool {
-        let alternatives =
-            || group.split(crate::fields::BETWEEN_ALTERNATIVES).filter(|_| self.field.is_some());
-        self.within.as_ref().is_none_or(|wanted| {
-            wanted == group
-                || alternatives()
-                    .any(|it| it == wanted || it == crate::fields::FURTHER_ALTERNATIVES)
-        })
+        self.within.as_ref().is_none_or(|wanted| wanted == group)
+    }
+
+    /// The field's values for the events that hold any of the `runs` and pass the `sieve`.
+    /// `None` if there is no field, or if the deadline has passed.
+    fn fields(
+        &self,
+        recording: &Recording,
+        side: Side,
+        grain: Grain,
+        runs: &[Range],
+        sieve: &mut Sieve,
+    ) -> Result<Option<Fields>, Error> {
+        let Some(expression) = &self.field else { return Ok(None) };
+        let can_search = |event: &Event| {
+            let fits = self.event_bytes_max.is_none_or(|max| u64::from(event.len) <= max);
+            (fits || self.filter.needle.is_everywhere())
+                && self.deadline.is_none_or(|deadline| Instant::now() <= deadline)
+        };
+        let events = (recording.events_among(side, grain, runs))
+            .take_while(|event| event.as_ref().map_or(true, can_search))
+            .filter_map(|event| {
+                event.and_then(|it| Ok(sieve.passes(&it)?.then_some(it))).transpose()
+            });
+        let marks = |event| Marked::among(event, grain, runs);
+        Fields::find(recording, side, events, marks, expression, self)
     }
 
     fn keep_the_first(&self, events: &mut Vec<Marked>, count: usize) {
@@ -505,8 +581,8 @@ mod tests {
 
     #[test]
     fn the_fields_of_events_that_a_filter_leaves_out_take_no_room() {
-        let texts = (0..90_000).map(|channel| (channel, format!("customer={channel:0200}")));
-        let recording = echo(texts.chain([(90_000, "customer=ann FAILED".into())]));
+        let texts = (0..300_000).map(|channel| (channel, format!("customer={channel:0200}")));
+        let recording = echo(texts.chain([(300_000, "customer=ann FAILED".into())]));
         assert_eq!(groups_by_customer(&recording, containing("FAILED"))[0].name, "ann");
     }
 

@@ -29,6 +29,7 @@ use contrail_query::sets::{Block, Malformed};
 pub use decisions::{DecisionReader, Locator, fills_the_list, look_up_code};
 pub use ends::Ends;
 pub use excerpt::event;
+pub use fields::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, Framing};
 pub use involved::{Involved, Marked, Sifting};
 pub use obstacle::{Obstacle, obstacle_to};
 pub use page::PageReader;

@@ -5,11 +5,10 @@ use std::collections::HashMap;
 
 use contrail_api::{Big, EventGroup, Grouping};
 use contrail_machine::{CLOCK_CHANNEL, Event, RANDOM_CHANNEL};
-use contrail_query::{Grain, Range};
+use contrail_query::Range;
 use contrail_recording::{Connection, Error, EventBytes, Legend, Recording, Side};
 
 use crate::Sifting;
-use crate::fields::Fields;
 
 /// The name under which the events of any further group are counted together.
 pub const OTHER_GROUPS: &str = "(others)";
@@ -25,12 +24,17 @@ pub(crate) struct Sieve<'a> {
     with_a_part: &'a [Range],
     bytes: EventBytes,
     legend: Legend,
-    fields: Option<Fields>,
 }
 
-/// By name: how many events, and the number of the first.
+/// How many events a group has, and the number of the first.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tally {
+    events: u64,
+    first: Option<u64>,
+}
+
 pub(crate) struct Groups {
-    counts: HashMap<String, (u64, u64)>,
+    counts: HashMap<String, Tally>,
     most: u64,
     /// The names that are frequent among all events, by the algorithm of Misra and Gries. It keeps each
     /// that has over one in `most` of them.
@@ -38,22 +42,14 @@ pub(crate) struct Groups {
 }
 
 impl<'a> Sieve<'a> {
-    /// For the events that hold any of the `runs`.
     pub(crate) fn new(
         recording: &Recording,
         side: Side,
-        grain: Grain,
-        runs: &[Range],
         sifting: &'a Sifting,
         with_a_part: &'a [Range],
-    ) -> Result<Sieve<'a>, Error> {
-        let expression =
-            sifting.field.as_ref().filter(|_| sifting.grouping == Some(Grouping::Field));
-        let fields = expression.map(|expression| {
-            Fields::new(recording, side, recording.events_among(side, grain, runs), expression)
-        });
+    ) -> Sieve<'a> {
         let (bytes, legend) = (recording.event_bytes(side), Legend::new(recording));
-        Ok(Sieve { side, sifting, with_a_part, bytes, legend, fields: fields.transpose()? })
+        Sieve { side, sifting, with_a_part, bytes, legend }
     }
 
     pub(crate) fn passes(&mut self, event: &Event) -> Result<bool, Error> {
@@ -68,7 +64,7 @@ impl<'a> Sieve<'a> {
             || filter.needle.is_in(self.bytes.of(event)?))
     }
 
-    /// `None` if the events are not grouped.
+    /// `None` if the events are not grouped, or are grouped by a field.
     pub(crate) fn group_of(&mut self, event: &Event) -> Result<Option<String>, Error> {
         let Some(grouping) = self.sifting.grouping else { return Ok(None) };
         let mut by_connection = |name: fn(Connection) -> String| {
@@ -76,6 +72,7 @@ impl<'a> Sieve<'a> {
             Ok::<_, Error>(connection.map_or_else(|| "(no known peer)".into(), name))
         };
         Ok(Some(match (grouping, event.channel) {
+            (Grouping::Field, _) => return Ok(None),
             (Grouping::Minute, _) => {
                 let moment = jiff::Timestamp::from_nanosecond(event.time.0.into());
                 moment.expect("64 bits end before the year 2600").strftime("%F %R").to_string()
@@ -86,11 +83,18 @@ impl<'a> Sieve<'a> {
             (Grouping::Word, _) => first_word(self.bytes.of(event)?),
             (Grouping::Peer, _) => by_connection(peer_name)?,
             (Grouping::Port, _) => by_connection(|it| format!("port {}", it.port()))?,
-            (Grouping::Field, _) => {
-                let value = self.fields.as_mut().map(|fields| fields.value_of(event));
-                value.transpose()?.flatten().unwrap_or_else(|| "(no match)".into())
-            }
         }))
+    }
+}
+
+impl Tally {
+    pub(crate) fn of(event: &Event) -> Tally {
+        Tally { events: 1, first: Some(event.number.0) }
+    }
+
+    pub(crate) fn add(&mut self, other: Tally) {
+        self.events += other.events;
+        self.first = self.first.into_iter().chain(other.first).min();
     }
 }
 
@@ -103,7 +107,7 @@ impl Groups {
     /// If some names have found no room, empty groups that have room for the frequent ones.
     pub(crate) fn for_a_second_pass(&mut self) -> Option<Groups> {
         self.counts.get(OTHER_GROUPS)?;
-        let counts = self.frequent.drain().map(|(name, _)| (name, (0, u64::MAX))).collect();
+        let counts = self.frequent.drain().map(|(name, _)| (name, Tally::default())).collect();
         Some(Groups { counts, most: self.most, frequent: HashMap::new() })
     }
 
@@ -122,24 +126,33 @@ impl Groups {
             || sifting.within.as_ref() == Some(&name);
         let name = if has_room { name } else { OTHER_GROUPS.into() };
         let is_within = sifting.is_within(&name);
-        let (events, first) = self.counts.entry(name).or_insert((0, u64::MAX));
-        (*events, *first) = (*events + 1, event.number.0.min(*first));
+        self.counts.entry(name).or_default().add(Tally::of(event));
         is_within
     }
 
-    pub(crate) fn largest(self, sifting: &Sifting) -> Vec<EventGroup> {
-        let limit = if sifting.lists_every_group { usize::MAX } else { sifting.limit };
-        let mut groups =
-            Vec::from_iter(self.counts.into_iter().filter(|(name, _)| sifting.is_within(name)));
-        groups.sort_by_key(|&(_, (events, first))| (Reverse(events), first));
-        let group = |(name, (events, first))| EventGroup {
-            name,
-            events: Big(events),
-            first: Big(first),
-            recording_name: None,
-        };
-        groups.into_iter().take(limit).map(group).collect()
+    /// Takes groups that were counted elsewhere. The smallest are joined if there are too many.
+    pub(crate) fn fill(&mut self, counts: HashMap<String, Tally>) {
+        for (place, (name, tally)) in largest_first(counts.into_iter()).into_iter().enumerate() {
+            let name = if (place as u64) < self.most { name } else { OTHER_GROUPS.into() };
+            self.counts.entry(name).or_default().add(tally);
+        }
     }
+
+    pub(crate) fn into_list(self, sifting: &Sifting) -> Vec<EventGroup> {
+        let is_within = |name: &str| sifting.field.is_some() || sifting.is_within(name);
+        let groups = largest_first(self.counts.into_iter().filter(|(name, _)| is_within(name)));
+        let group = |(name, Tally { events, first })| {
+            Some(EventGroup { name, events: Big(events), first: Big(first?), recording_name: None })
+        };
+        groups.into_iter().filter_map(group).collect()
+    }
+}
+
+fn largest_first(groups: impl Iterator<Item = (String, Tally)>) -> Vec<(String, Tally)> {
+    let mut groups = Vec::from_iter(groups);
+    let rank = |tally: &Tally| (Reverse(tally.events), tally.first);
+    groups.sort_unstable_by(|one, other| (rank(&one.1), &one.0).cmp(&(rank(&other.1), &other.0)));
+    groups
 }
 
 /// A client's port changes with each connection, so it would put one client in many groups.

@@ -27,6 +27,7 @@ pub(crate) struct Arguments {
     /// Show the source lines at which branches read it, from its arrival or from --from on
     #[arg(long, conflicts_with_all = ["channel", "sort", "group", "field", "within"])]
     #[arg(conflicts_with_all = ["contains", "matches", "ignore_case", "peer", "across"])]
+    #[arg(conflicts_with_all = ["framing", "requests", "replies"])]
     compared: bool,
     /// With --compared, look at no more than this many instructions
     #[arg(long, value_name = "N", value_parser = values::positive_count, requires = "compared")]

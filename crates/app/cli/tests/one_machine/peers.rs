@@ -61,10 +61,10 @@ fn an_answer_is_grouped_and_filtered_by_peer() {
 }
 
 #[test]
-fn a_reply_takes_its_field_from_the_latest_match_on_its_connection() {
+fn a_reply_gets_every_value_that_its_connection_has_carried() {
     let folder = shop();
     let field = "--field '^customer: (.*)' --ignore-case --peer 0.0.0.0/0";
-    assert_eq!(groups(&folder, field), ["1 ada", "1 Bob\\u{1b}", "1 (no match)", "1 cy"]);
+    assert_eq!(groups(&folder, field), ["1 ada", "1 Bob\\u{1b}", "1 (no match)", "1 ada or cy"]);
     assert_eq!(groups(&folder, "--field '9{3}'"), ["8 999"]);
 
     let within = folder.json(&format!("{POISONED} {field} --within cy"))["outputs"].take();
@@ -73,6 +73,33 @@ fn a_reply_takes_its_field_from_the_latest_match_on_its_connection() {
     folder.fails(&format!("{POISONED} --field '('"), 2, &["not valid: unclosed group"]);
     folder.fails(&format!("{POISONED} --group field"), 2, &["which field"]);
     folder.fails(&format!("{POISONED} --within ada"), 2, &["needs --group"]);
+}
+
+#[test]
+fn requests_in_one_packet_are_told_apart_by_their_framing() {
+    let mut system = System::with_services(1);
+    let [proxy, feed] = ["192.0.2.1:4000", "192.0.2.2:1"].map(|peer| system.accept(0, peer));
+    let requests =
+        ["ann", "bob", "cy"].map(|name| format!("GET / HTTP/1.1\r\nCustomer: {name}\r\n\r\n"));
+    system.receive(proxy, requests.concat().as_bytes(), TO_LOG);
+    for price in ["1111", "9999", "2222"] {
+        let reply = format!("HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n{price}\n");
+        system.receive(feed, reply.as_bytes(), Route::to(proxy));
+    }
+    let (folder, field) = (recorded(&system), r"--field 'Customer: (\w+)'");
+    assert_eq!(groups(&folder, field), ["1 ann or bob or cy"]);
+    assert_eq!(groups(&folder, &format!("{field} --framing http")), ["1 bob"]);
+    assert_eq!(groups(&folder, &format!("{field} --requests ^GET --replies ^HTTP")), ["1 bob"]);
+
+    let sources = format!("contrail sources rec --output 0- --text bob {field}");
+    let told = folder.ok(&sources);
+    assert!(told.contains("ann or bob or cy") && told.contains("--framing"), "{told}");
+    for (options, matching) in [("bob", 1), ("bob --framing http", 1), ("ann --framing http", 0)] {
+        let inputs = folder.json(&format!("{sources} --json --within {options}"))["inputs"].take();
+        assert_eq!(inputs["matching"], matching, "{options}");
+    }
+    folder.fails(&format!("{POISONED} --framing http"), 2, &["--field"]);
+    folder.fails(&format!("{sources} --requests ^GET"), 2, &["--replies"]);
 }
 
 #[test]

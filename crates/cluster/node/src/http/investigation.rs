@@ -178,7 +178,15 @@ fn sifting_of(request: AnswerEventsRequest) -> Result<Sifting, ApiError> {
         ..Sifting::default()
     };
     let field = request.field.as_deref();
-    sifting.grouped(request.group, field, matching.ignores_case).map_err(malformed)
+    if field.is_some() && sifting.within.as_deref() == Some(contrail_views::OTHER_GROUPS) {
+        return Err(malformed(
+            "`within` takes one of the field's values, even one that is not listed",
+        ));
+    }
+    let (requests, replies) = (request.requests.as_deref(), request.replies.as_deref());
+    (sifting.grouped(request.group, field, matching.ignores_case))
+        .and_then(|it| it.framed(request.framing, requests, replies, matching.ignores_case))
+        .map_err(malformed)
 }
 
 /// The answer to a query about `branches` at the grain of events, by source line. It replays that

@@ -26,6 +26,7 @@ pub struct Expression {
     is_about_bytes: bool,
     /// It has a `^` or a `$`, which mean the ends of an event, or a `.*`, which would run on into the next message.
     pub(super) is_within_event: bool,
+    is_anchored: bool,
 }
 
 /// The parts of an expression that match one character or the edge of a word, in order.
@@ -33,7 +34,8 @@ pub struct Expression {
 struct Atoms {
     all: Vec<(Span, Names)>,
     has_byte_escape: bool,
-    is_within_event: bool,
+    is_anchored: bool,
+    has_endless_dot: bool,
 }
 
 /// What an atom names beyond ASCII.
@@ -66,7 +68,13 @@ pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Expressio
         _ => atom.into(),
     };
     let regex = compile(&atoms.replace_in(written, rewritten), ignores_case)?;
-    Ok(Expression { regex, is_about_bytes, is_within_event: atoms.is_within_event })
+    let Atoms { is_anchored, has_endless_dot, .. } = atoms;
+    Ok(Expression {
+        regex,
+        is_about_bytes,
+        is_within_event: is_anchored || has_endless_dot,
+        is_anchored,
+    })
 }
 
 pub(super) fn compile(written: &str, ignores_case: bool) -> Result<Regex, String> {
@@ -111,6 +119,11 @@ fn takes_stray_bytes(class: &str) -> bool {
 }
 
 impl Expression {
+    /// Lets a `.*` go on into the next event, since a line may come in several.
+    pub fn to_the_ends_of_lines(self) -> Expression {
+        Expression { is_within_event: self.is_anchored, ..self }
+    }
+
     /// Of each match, the first group that took part in it, or else all of it.
     pub fn values_in<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Range<usize>> + 'a {
         let (shown, mut from) = (self.shown(bytes), 0);
@@ -181,13 +194,13 @@ impl ast::Visitor for Atoms {
             Ast::Dot(_) | Ast::ClassPerl(_) | Ast::ClassBracketed(_) => Names::Nothing,
             Ast::ClassUnicode(_) => Names::Characters,
             Ast::Assertion(it) if matches!(it.kind, StartLine | EndLine | StartText | EndText) => {
-                self.is_within_event = true;
+                self.is_anchored = true;
                 return Ok(());
             }
             Ast::Repetition(it) => {
                 let is_endless =
                     matches!(it.op.kind, RepetitionKind::ZeroOrMore | RepetitionKind::OneOrMore);
-                self.is_within_event |= is_endless && matches!(*it.ast, Ast::Dot(_));
+                self.has_endless_dot |= is_endless && matches!(*it.ast, Ast::Dot(_));
                 return Ok(());
             }
             Ast::Assertion(_) => Names::Boundary,

@@ -1,0 +1,235 @@
+use std::{ops::ControlFlow, sync::Arc};
+
+use contrail_api::{EventGroup, Framing as Preset};
+use contrail_query::Grain;
+use contrail_recording::{Options, TrafficReader, identities, record};
+use contrail_testkit::{Route, System};
+use object_store::memory::InMemory;
+
+use super::*;
+use crate::Involved;
+
+/// One connection of a recorded server.
+struct Talk {
+    recording: Recording,
+    channel: Channel,
+    sifting: Sifting,
+}
+
+impl Talk {
+    /// `ok` and any text after a `>` go out, and all other texts come in.
+    fn new<T: AsRef<str>>(texts: impl IntoIterator<Item = T>) -> Talk {
+        let mut system = System::with_services(1);
+        let [proxy, backend] = ["192.0.2.1:1", "192.0.2.2:1"].map(|peer| system.accept(0, peer));
+        for text in texts {
+            let text = text.as_ref();
+            match text.strip_prefix('>').or((text == "ok").then_some(text)) {
+                Some(reply) => system.receive(backend, reply.as_bytes(), Route::to(proxy)),
+                None => system.receive(proxy, text.as_bytes(), Route::to(backend)),
+            }
+        }
+        let (guest, store) = (system.guests().remove(0), Arc::new(InMemory::new()));
+        let traffic = &mut TrafficReader::new(&guest.traffic[..]).unwrap();
+        let go_on = &mut |_| ControlFlow::Continue(());
+        let recording = record(store, &guest.elf, traffic, &Options::default(), go_on).unwrap();
+        let talk = Talk { recording, channel: Channel(proxy.channel), sifting: Sifting::default() };
+        talk.with_field(r"to=(\w+)")
+    }
+
+    fn with_field(self, field: &str) -> Talk {
+        let sifting = Sifting { limit: usize::MAX, ..Sifting::default() };
+        Talk { sifting: sifting.grouped(None, Some(field), false).unwrap(), ..self }
+    }
+
+    fn framed(self, preset: Preset) -> Talk {
+        Talk { sifting: self.sifting.framed(Some(preset), None, None, false).unwrap(), ..self }
+    }
+
+    fn positions(&self, side: Side) -> Vec<Range> {
+        let term = Term { channels: Range::only(self.channel.0.into()), ..Term::EVERYTHING };
+        let events = self.recording.events(side, &Selector { terms: vec![term] });
+        events.map(|event| identities(&event.unwrap(), Grain::Byte)).collect()
+    }
+
+    fn sift(&self, side: Side, runs: Vec<Range>, within: Option<&str>) -> Involved {
+        let sifting = Sifting { within: within.map(Into::into), ..self.sifting.clone() };
+        Involved::find(&self.recording, side, Grain::Byte, runs, &sifting).unwrap()
+    }
+
+    /// The groups of one run of bytes.
+    fn groups(&self, side: Side, run: Range) -> String {
+        let groups = self.sift(side, vec![run], None).groups;
+        Vec::from_iter(groups.into_iter().map(|group| group.name)).join(", ")
+    }
+
+    fn of_events(&self, side: Side) -> Vec<String> {
+        self.positions(side).into_iter().map(|run| self.groups(side, run)).collect()
+    }
+}
+
+fn customers(texts: &[&str]) -> Vec<String> {
+    Talk::new(texts).of_events(Side::Outputs)
+}
+
+#[test]
+fn a_field_is_read_though_events_split_it() {
+    assert_eq!(customers(&["to", "=bob;", "ok"]), ["bob"]);
+    assert_eq!(customers(&["to=an", "n;", "ok"]), ["ann"]);
+    assert_eq!(customers(&["t", "o=b", "o", "b", "ok"]), ["bob"]);
+    assert_eq!(customers(&["to", "=bob\nto=ann\n", "ok"]), ["ann or bob"]);
+    assert_eq!(customers(&["to=an", "n;to=bob", "ok"]), ["ann or bob"]);
+    assert_eq!(customers(&["to=ann", "to=bob", "ok"]), ["ann or bob"]);
+    assert_eq!(customers(&["to=ann;to=bo", "ok", "b;", "ok"])[1], "ann or bo or bob");
+    let talk = Talk::new(["to=ann\nt", "o=b", "ob\n", "ok"]).with_field("to=(.*)");
+    assert_eq!(talk.of_events(Side::Outputs), ["ann or bob"]);
+}
+
+#[test]
+fn a_reply_could_be_for_any_earlier_request() {
+    let found = customers(&["ok", "to=ann;", "ok", "to=bob;", "ok", "to=eve;", "ok"]);
+    assert_eq!(found, ["(no match)", "ann", "ann or bob", "ann or bob or eve"]);
+    assert_eq!(customers(&["GET /a to=bob PUT /b to=ann", "ok"]), ["ann or bob"]);
+}
+
+#[test]
+fn the_rest_of_a_reply_that_a_request_interrupts_names_its_own_customer() {
+    let talk = Talk::new(["to=ann\n", ">head ", "to=bob\n", ">body\n", ">whole\n"]);
+    assert_eq!(talk.of_events(Side::Outputs), ["ann", "ann or bob", "ann or bob"]);
+    assert_eq!(talk.framed(Preset::Lines).of_events(Side::Outputs), ["ann", "ann", "bob"]);
+}
+
+#[test]
+fn a_request_still_waits_after_one_without_the_field_is_answered() {
+    let talk = Talk::new(["to=ann\n", "ping\n", ">1\n", "to=bob\n", ">2\n", ">3\n"]);
+    assert_eq!(talk.of_events(Side::Outputs), ["ann", "ann or bob", "ann or bob"]);
+    assert_eq!(talk.framed(Preset::Lines).of_events(Side::Outputs), ["ann", "(no match)", "bob"]);
+}
+
+#[test]
+fn a_packet_could_hold_a_part_of_an_earlier_or_a_later_request() {
+    let talk = Talk::new(["to=ann 1", "2\nto=bob\nGET ", "to=eve\n"]);
+    assert_eq!(talk.of_events(Side::Inputs), ["ann or bob or eve"; 3]);
+    assert_eq!(talk.framed(Preset::Lines).of_events(Side::Inputs), ["ann", "ann, bob, eve", "eve"]);
+}
+
+#[test]
+fn each_of_thousands_of_values_is_named_and_lists_the_replies_that_it_could_have() {
+    let talk = Talk::new((0..3000).flat_map(|index| [format!("to=c{index}\n"), ">1\n".into()]));
+    let replies = talk.positions(Side::Outputs);
+    let groups = talk.sift(Side::Outputs, replies.clone(), None).groups;
+    let count = |name: &str| groups.iter().find(|it| it.name == name).map(|it| it.events.0);
+    assert_eq!(groups.len(), 3004);
+    assert_eq!(["c0 or c1", "c0 or ...", "c2990 or ..."].map(count), [1, 2996, 10].map(Some));
+    for (within, expected) in [("c0", 3000), ("c0 or ...", 2996), ("c2990", 10), ("nobody", 0)] {
+        assert_eq!(talk.sift(Side::Outputs, replies.clone(), Some(within)).listed.len(), expected);
+    }
+    let groups = talk.framed(Preset::Lines).sift(Side::Outputs, replies, None).groups;
+    let is_exact = |(index, it): (usize, &EventGroup)| it.name == format!("c{index}");
+    assert!(groups.len() == 3000 && groups.iter().enumerate().all(is_exact));
+}
+
+#[test]
+fn a_value_that_has_expired_could_be_any() {
+    let mut values = Values::new(u64::MAX);
+    let ann = values.value(b"ann").unwrap();
+    let alternatives = values.list(&[values::Value::EXPIRED, ann]).unwrap();
+    assert!(values.is_within(alternatives, "bob"));
+    let groups = values.groups(HashMap::from([(alternatives, Tally::default())]), Some("bob"));
+    assert_eq!(Vec::from_iter(groups.keys()), ["ann or (expired)"]);
+}
+
+#[test]
+fn a_connection_with_a_reply_too_many_is_not_framed() {
+    let talk = Talk::new(["to=ann\nto=bob\n", ">1\n", ">2\n", ">3\n"]).framed(Preset::Lines);
+    assert_eq!(talk.of_events(Side::Outputs), ["ann or bob"; 3]);
+}
+
+#[test]
+fn expressions_say_where_messages_of_several_lines_begin() {
+    let talk = Talk::new([
+        "*2\r\nGET\r\nto=ann\r\n*",
+        "1\r\nto=bob\r\n",
+        ">$2\r\n",
+        ">95\r\n",
+        ">+OK\r\n",
+    ]);
+    let sifting =
+        talk.sifting.clone().framed(None, Some(r"^\*\d+$"), Some("^[$+]"), false).unwrap();
+    assert_eq!(Talk { sifting, ..talk }.of_events(Side::Outputs), ["ann", "ann", "bob"]);
+}
+
+const GET: &str = "GET / HTTP/1.1\r\nto: to=";
+const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n.";
+/// A customer, the request, and the reply.
+const EXCHANGES: [[&str; 3]; 7] = [
+    [
+        "ann",
+        "POST / HTTP/1.1\r\nx: to=ann\r\nExpect: 100-continue\r\ncontent-length: 29\r\n\r\nGET / HTTP/1.1\r\nx: to=bob\r\n\r\n\r\n",
+        "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 25\r\n\r\nHTTP/1.1 200 OK\r\n\r\nto=eve",
+    ],
+    ["bob", "HEAD /?to=bob HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 50\r\n\r\n"],
+    ["(no match)", "GET /ping HTTP/1.1\n\n", "HTTP/1.1 204 No Content\r\n\r\n"],
+    [
+        "cy",
+        "PUT / HTTP/1.1\r\nTransfer-Encoding: gzip, Chunked\r\n\r\n4;a=b\r\nto=c\r\n1\r\ny\r\n0\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\n0\r\n\r\n\r\n0\r\nSum: 1\r\n\r\n",
+    ],
+    [
+        "dee",
+        "GET /?to=dee HTTP/1.1\r\n\r\n",
+        "HTTP/1.1 304 Not Modified\r\nContent-Length: 9\r\n\r\n",
+    ],
+    ["eve", "GET / HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nto=eve"],
+    ["joe", "GET /?to=joe HTTP/1.0\r\n\r\n", "HTTP/1.0 200 OK\r\n\r\nuntil the end"],
+];
+
+#[test]
+fn each_byte_of_http_has_its_own_customer_wherever_packets_end() {
+    for packet_bytes in [1, 7, 100] {
+        let packets = |column: usize, prefix: &str| {
+            let stream = String::from_iter(EXCHANGES.iter().map(|it| it[column]));
+            let packet = |bytes| format!("{prefix}{}", String::from_utf8_lossy(bytes));
+            Vec::from_iter(stream.as_bytes().chunks(packet_bytes).map(packet))
+        };
+        let talk = Talk::new([packets(1, ""), packets(2, ">")].concat()).framed(Preset::Http);
+        for (column, side) in [(1, Side::Inputs), (2, Side::Outputs)] {
+            let positions = talk.positions(side).into_iter().flat_map(|run| run.first..=run.last);
+            let found = Vec::from_iter(positions.map(|it| talk.groups(side, Range::only(it))));
+            let expected = EXCHANGES.iter().flat_map(|it| vec![it[0]; it[column].len()]);
+            assert_eq!(found, Vec::from_iter(expected), "{side}s of {packet_bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn http_is_exact_only_up_to_a_message_of_doubtful_length() {
+    for reply in [
+        "HTTP/1.1 200 OK\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n.",
+        "HTTP/1.1 200 OK\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n",
+        "HTTP/1.1 200 OK\r\n\r\nno length",
+        "HTTP/1.1 101 Switching Protocols\r\n\r\n",
+        "not HTTP\r\n",
+    ] {
+        let requests = ["ann", "bob", "eve"].map(|name| format!("{GET}{name}\r\n\r\n"));
+        let replies = [OK, reply, OK].map(|reply| format!(">{reply}"));
+        let found =
+            Talk::new([requests, replies].concat()).framed(Preset::Http).of_events(Side::Outputs);
+        assert_eq!(found, ["ann", "ann or bob or eve", "ann or bob or eve"], "{reply}");
+    }
+}
+
+#[test]
+fn a_value_is_found_anywhere_in_a_long_body() {
+    for before in [(1 << 20) - 2052, (1 << 20) + 21, 2 << 20] {
+        let body = " ".repeat(before) + "to=somebody" + &" ".repeat(5000);
+        let head = format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len());
+        let packets =
+            body.as_bytes().chunks(100).map(|it| String::from_utf8_lossy(it).into_owned());
+        let texts = [head]
+            .into_iter()
+            .chain(packets)
+            .chain([format!("{GET}bob\r\n\r\n"), format!(">{OK}")]);
+        assert_eq!(Talk::new(texts).framed(Preset::Http).of_events(Side::Outputs), ["somebody"]);
+    }
+}

@@ -1,0 +1,186 @@
+//! The values of a field, the sets of them that an event could have, and the groups that those sets make.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use contrail_recording::Error;
+
+use crate::sieve::Tally;
+
+pub const BETWEEN_ALTERNATIVES: &str = " or ";
+/// Stands for the values in a part of the run that has expired, which may be any.
+pub const EXPIRED_VALUES: &str = "(expired)";
+const NO_MATCH: &str = "(no match)";
+/// With more alternatives than this, an event is counted under each, in a group such as `ann or ...`.
+const NAMED_TOGETHER_MAX: usize = 4;
+const OR_OTHERS: &str = " or ...";
+/// A longer value is cut, and then ends with `...`.
+const VALUE_BYTES_MAX: usize = 200;
+/// About what an entry takes in a hash table and a list, beside its own contents.
+pub(super) const ENTRY_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(super) struct Value(u32);
+
+/// The first `count` values of a list. So all events of a connection with thousands of values share one list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(super) struct Alternatives {
+    list: u32,
+    count: u32,
+}
+
+/// Holds each value and each list once, within a budget of memory.
+pub(super) struct Values {
+    texts: Vec<Rc<str>>,
+    by_text: HashMap<Rc<str>, Value>,
+    lists: Vec<Rc<[Value]>>,
+    by_list: HashMap<Rc<[Value]>, u32>,
+    /// For each list, the first place that has the value that `is_within` is asked about.
+    wanted_places: HashMap<u32, Option<usize>>,
+    held_bytes: u64,
+    held_bytes_max: u64,
+}
+
+impl Alternatives {
+    pub(super) fn first(self, count: usize) -> Alternatives {
+        Alternatives { count: self.count.min(count as u32), ..self }
+    }
+}
+
+impl Value {
+    pub(super) const EXPIRED: Value = Value(0);
+}
+
+impl Values {
+    pub(super) fn new(held_bytes_max: u64) -> Values {
+        Values {
+            texts: vec![EXPIRED_VALUES.into()],
+            by_text: HashMap::new(),
+            lists: vec![Rc::from([])],
+            by_list: HashMap::from([(Rc::from([]), 0)]),
+            wanted_places: HashMap::new(),
+            held_bytes: 0,
+            held_bytes_max,
+        }
+    }
+
+    /// Counts memory against the budget.
+    pub(super) fn reserve(&mut self, bytes: usize) -> Result<(), Error> {
+        self.held_bytes += bytes as u64;
+        let (what, limit) = ("field, on all channels together,", self.held_bytes_max);
+        if self.held_bytes > limit { Err(Error::TooLarge { what, limit }) } else { Ok(()) }
+    }
+
+    pub(super) fn release(&mut self, bytes: usize) {
+        self.held_bytes -= bytes as u64;
+    }
+
+    pub(super) fn value(&mut self, bytes: &[u8]) -> Result<Value, Error> {
+        let text = printable(bytes);
+        if let Some(&known) = self.by_text.get(text.as_str()) {
+            return Ok(known);
+        }
+        self.reserve(text.len() + ENTRY_BYTES)?;
+        let (text, value) = (Rc::<str>::from(text), Value(self.texts.len() as u32));
+        self.texts.push(text.clone());
+        self.by_text.insert(text, value);
+        Ok(value)
+    }
+
+    /// The `values` must differ. Their order is kept, for [`Alternatives::first`].
+    pub(super) fn list(&mut self, values: &[Value]) -> Result<Alternatives, Error> {
+        let count = values.len() as u32;
+        if let Some(&list) = self.by_list.get(values) {
+            return Ok(Alternatives { list, count });
+        }
+        self.reserve(size_of_val(values) + ENTRY_BYTES)?;
+        let (values, list) = (Rc::<[Value]>::from(values), self.lists.len() as u32);
+        self.lists.push(values.clone());
+        self.by_list.insert(values, list);
+        Ok(Alternatives { list, count })
+    }
+
+    /// The `values` may repeat.
+    pub(super) fn set(&mut self, mut values: Vec<Value>) -> Result<Alternatives, Error> {
+        values.sort_unstable();
+        values.dedup();
+        self.list(&values)
+    }
+
+    /// Whether `wanted` is one of the alternatives, or the name of their group. It must be the same in every call.
+    pub(super) fn is_within(&mut self, alternatives: Alternatives, wanted: &str) -> bool {
+        let Alternatives { list, count } = alternatives;
+        let is_named_together = count as usize <= NAMED_TOGETHER_MAX;
+        if is_named_together && self.name(alternatives) == wanted {
+            return true;
+        }
+        let of_many = wanted.strip_suffix(OR_OTHERS);
+        let names_a_group = wanted.contains(BETWEEN_ALTERNATIVES) || wanted == NO_MATCH;
+        let fits = |&value: &Value| {
+            *self.texts[value.0 as usize] == *of_many.unwrap_or(wanted)
+                || (value == Value::EXPIRED && !names_a_group)
+        };
+        let find = || self.lists[list as usize].iter().position(fits);
+        let place = *self.wanted_places.entry(list).or_insert_with(find);
+        place.is_some_and(|place| place < count as usize)
+            && !(is_named_together && of_many.is_some())
+    }
+
+    /// Of the groups such as `ann or ...`, only those that are `within` the wanted one are made.
+    pub(super) fn groups(
+        &self,
+        tallies: HashMap<Alternatives, Tally>,
+        within: Option<&str>,
+    ) -> HashMap<String, Tally> {
+        let mut groups = HashMap::<String, Tally>::new();
+        let (mut many, few): (Vec<_>, Vec<_>) =
+            tallies.into_iter().partition(|(it, _)| it.count as usize > NAMED_TOGETHER_MAX);
+        for (alternatives, tally) in few {
+            groups.entry(self.name(alternatives)).or_default().add(tally);
+        }
+        let wanted = within.map(|name| name.strip_suffix(OR_OTHERS).unwrap_or(name));
+        many.sort_unstable_by_key(|&(alternatives, _)| std::cmp::Reverse(alternatives));
+        for of_one_list in many.chunk_by(|(one, _), (other, _)| one.list == other.list) {
+            // A value counts the events of every part of the list that is long enough to hold it.
+            let (mut longer, mut total) = (of_one_list.iter().peekable(), Tally::default());
+            for (place, &value) in self.of(of_one_list[0].0).iter().enumerate().rev() {
+                while let Some((_, tally)) = longer.next_if(|(it, _)| it.count as usize > place) {
+                    total.add(*tally);
+                }
+                let text = &*self.texts[value.0 as usize];
+                if wanted.is_none_or(|wanted| wanted == text || value == Value::EXPIRED) {
+                    groups.entry(format!("{text}{OR_OTHERS}")).or_default().add(total);
+                }
+            }
+        }
+        groups
+    }
+
+    fn of(&self, Alternatives { list, count }: Alternatives) -> &[Value] {
+        &self.lists[list as usize][..count as usize]
+    }
+
+    fn name(&self, alternatives: Alternatives) -> String {
+        let values = self.of(alternatives).iter();
+        let mut names = Vec::from_iter(values.map(|value| &*self.texts[value.0 as usize]));
+        names.sort_unstable_by_key(|&name| (name == EXPIRED_VALUES, name));
+        if names.is_empty() { NO_MATCH.into() } else { names.join(BETWEEN_ALTERNATIVES) }
+    }
+}
+
+fn printable(value: &[u8]) -> String {
+    let shown = &value[..value.len().min(VALUE_BYTES_MAX)];
+    let mut text = String::new();
+    // A guest's bytes must not be able to steer a terminal, or to reorder the text around them.
+    for chunk in shown.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            match character {
+                '"' | '\'' => text.push(character),
+                _ => text.extend(character.escape_debug()),
+            }
+        }
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    let ending = if shown.len() < value.len() { "..." } else { "" };
+    if text.is_empty() { "(empty)".into() } else { text + ending }
+}
