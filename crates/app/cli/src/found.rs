@@ -189,6 +189,32 @@ pub(crate) fn tell_with_last_input(
     Ok(Listed::new(event, entry, last, inputs, style, room)?.text(style))
 }
 
+/// Prints each event, and after an output, the last input before it on its channel.
+pub(crate) fn print_with_last_inputs(
+    recording: &Recording,
+    side: Side,
+    mut events: impl Iterator<Item = anyhow::Result<Marked>>,
+    style: &Style,
+    room: u64,
+) -> anyhow::Result<()> {
+    const BATCH_EVENTS: usize = 1 << 12;
+    let [mut reader, mut inputs] = [side, Side::Inputs].map(|side| recording.event_bytes(side));
+    let mut legend = Legend::new(recording);
+    loop {
+        let batch: Vec<Marked> = events.by_ref().take(BATCH_EVENTS).collect::<Result<_, _>>()?;
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let lasts =
+            last_inputs(recording, side, batch.iter().map(|it| it.event).collect(), Reach::VIEW)?;
+        for (Marked { event, offsets }, last) in batch.into_iter().zip(lasts) {
+            let entry =
+                style.read(side, &mut reader, event, offsets, room)?.described(&mut legend)?;
+            output::text(&Listed::new(event, entry, last, &mut inputs, style, room)?.text(style))?;
+        }
+    }
+}
+
 /// For the outputs that [`Found::print_asked`] has returned.
 pub(crate) fn print_last_inputs(
     recording: &Recording,

@@ -4,7 +4,7 @@ use anyhow::anyhow;
 use contrail_api::{Direction, POLICY_FOR_PEOPLE, PolicyNote};
 use contrail_machine::Event;
 use contrail_query::sets::{Block, Rows};
-use contrail_query::{Observed, Policy, Query, Range, RunSet, Selector, Term};
+use contrail_query::{Observed, Policy, Query, Range, Selector, Term};
 use contrail_recording::{Recording, Side};
 use contrail_views::{Ends, Marked, Sifting};
 use serde_json::{Value, json};
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::{
     across, advice,
     exit::bad_input,
-    found::{self, Found, tell_with_last_input},
+    found::{self, Found},
     listing::{Filter, Sift, Style, noun},
     local::{self, Local},
     output,
@@ -56,6 +56,16 @@ pub(crate) struct State {
     pub(crate) next: String,
 }
 
+/// The bytes that a question is about.
+#[derive(Clone)]
+pub(crate) struct Asked {
+    side: Side,
+    pub(crate) selector: Selector,
+    pub(crate) first: Event,
+    /// Whether they were chosen by `--text`, so that the user cannot know which events have them.
+    is_text: bool,
+}
+
 /// Asks about the events of `side` with these `numbers`, and prints those of the other side.
 pub(crate) async fn of_events(
     target: &Target,
@@ -64,11 +74,12 @@ pub(crate) async fn of_events(
     numbers: Range,
     mut options: Options,
 ) -> anyhow::Result<()> {
-    let (asked, first_asked) = options.asked(recording, side, numbers)?;
+    let asked = options.asked(recording, side, numbers)?;
     let filter = options.selector_of_the_answer(recording).await?;
-    let [sources, sinks] = if side == Side::Inputs { [asked, filter] } else { [filter, asked] };
+    let own = asked.selector.clone();
+    let [sources, sinks] = if side == Side::Inputs { [own, filter] } else { [filter, own] };
     let query = Query { sources, sinks, policy: options.policy, ..Query::default() };
-    let (rec, number) = (target.as_typed(), first_asked.event.number);
+    let (rec, number) = (target.as_typed(), asked.first.number);
     let next = match side {
         Side::Inputs => format!(
             "`contrail sinks {rec} --input {number} --compared --from TIME` shows where \
@@ -78,9 +89,9 @@ pub(crate) async fn of_events(
             format!("`contrail why {rec} --output {number}` shows the decisions that led to it.")
         }
     };
+    let room = options.local.resources.room_for_an_event();
     if options.services.across {
-        let room = options.local.resources.room_for_an_event();
-        let heading = || tell_with_last_input(recording, side, first_asked, &options.style, room);
+        let heading = || asked.print(recording, &options.style, room);
         return options.print_flow(target, query, side, json!({}), heading, &next).await;
     }
     let [inputs, outputs] = options.answer(target, recording, &query, side).await?;
@@ -89,21 +100,15 @@ pub(crate) async fn of_events(
         return found::print_json(head, [inputs, outputs], &options.style);
     }
 
-    let [asked, found] = if side == Side::Inputs { [inputs, outputs] } else { [outputs, inputs] };
-    let room = asked.room;
-    let postponed = match asked.is_empty() {
-        true => {
-            output::text(&tell_with_last_input(
-                recording,
-                side,
-                first_asked,
-                &options.style,
-                room,
-            )?)?;
-            Vec::new()
-        }
-        false => asked.print_asked(&options.style)?,
-    };
+    let [taking_part, found] =
+        if side == Side::Inputs { [inputs, outputs] } else { [outputs, inputs] };
+    let (mut postponed, count) = (Vec::new(), taking_part.involved.events);
+    if taking_part.is_empty() {
+        asked.print(recording, &options.style, room)?;
+    } else {
+        postponed = taking_part.print_asked(&options.style)?;
+        asked.print_absent(recording, count)?;
+    }
     output::line("")?;
     found.print_text(&query, &next, &options.style).await?;
     found::print_last_inputs(recording, &postponed, &options.style, room)
@@ -119,7 +124,9 @@ pub(crate) async fn of_state(
     let query = Query { sources, observed, policy, ..Query::default() };
     if options.services.across {
         let head = json!({ key: subject });
-        return options.print_flow(target, query, Side::Outputs, head, || Ok(heading), &next).await;
+        return options
+            .print_flow(target, query, Side::Outputs, head, || output::text(&heading), &next)
+            .await;
     }
     let [inputs, _] = options.answer(target, recording, &query, Side::Outputs).await?;
     if options.style.json {
@@ -156,22 +163,69 @@ pub(crate) fn first_selected(
     Ok(event?)
 }
 
+impl Asked {
+    /// Lists the events, with the text marked in them, and counts those beyond the limit.
+    pub(crate) fn print(
+        &self,
+        recording: &Recording,
+        style: &Style,
+        room: u64,
+    ) -> anyhow::Result<()> {
+        let mut events = recording.events(self.side, &self.selector);
+        let mark = |event: Event| {
+            let mut selected = Vec::new();
+            if self.is_text {
+                self.selector.select(&event, &mut selected);
+            }
+            let run = |it: &std::ops::Range<u32>| Range {
+                first: it.start.into(),
+                last: u64::from(it.end) - 1,
+            };
+            Marked { event, offsets: selected.iter().map(run).collect() }
+        };
+        let listed = events.by_ref().take(style.limit().max(1)).map(|event| Ok(mark(event?)));
+        found::print_with_last_inputs(recording, self.side, listed, style, room)?;
+        match events.try_fold(0, |count, event| event.map(|_| count + 1))? {
+            0 => Ok(()),
+            rest => output::line(format!("... and {rest} more; --limit or --all lists them")),
+        }
+    }
+
+    /// Counts the events that have the text, but are not among those `taking_part` in the answer.
+    fn print_absent(&self, recording: &Recording, taking_part: u64) -> anyhow::Result<()> {
+        let mut events = recording.events(self.side, &self.selector).take_while(|_| self.is_text);
+        let count: u64 = events.try_fold(0, |count, event| event.map(|_| count + 1))?;
+        match count.saturating_sub(taking_part) {
+            0 => Ok(()),
+            rest => output::line(format!(
+                "The text is also in {}, with no part in the answer.",
+                counted(rest, &format!("more {}", noun(self.side)))
+            )),
+        }
+    }
+
+    pub(crate) fn is_one_event(&self, recording: &Recording) -> bool {
+        recording.events(self.side, &self.selector).nth(1).is_none()
+    }
+}
+
 impl Options {
-    /// The bytes that are asked about, and the first event that has any, with `--text` marked in it.
     pub(crate) fn asked(
         &self,
         recording: &Recording,
         side: Side,
         numbers: Range,
-    ) -> anyhow::Result<(Selector, Marked)> {
+    ) -> anyhow::Result<Asked> {
         let term =
             Term { events: numbers, bytes: self.bytes.unwrap_or(Range::ALL), ..Term::EVERYTHING };
-        let first_asked = first_selected(recording, side, term)?;
+        let first = first_selected(recording, side, term)?;
         let Some(text) = &self.text else {
-            return Ok((
-                Selector { terms: vec![term] },
-                Marked { event: first_asked, offsets: Vec::new() },
-            ));
+            return Ok(Asked {
+                side,
+                selector: Selector { terms: vec![term] },
+                first,
+                is_text: false,
+            });
         };
         let room = self.local.resources.room_for_an_event();
         let mut terms = text.terms(recording, side, numbers, room)?;
@@ -180,10 +234,7 @@ impl Options {
             false => anyhow!("none of those {side}s contains {text}"),
         };
         let &first = terms.first().ok_or_else(missing).map_err(bad_input)?;
-        let (event, mut offsets) = (first_selected(recording, side, first)?, RunSet::default());
-        for term in terms.iter().filter(|term| term.events.contains(event.number.0)) {
-            offsets.add(&[term.bytes]);
-        }
+        let first = first_selected(recording, side, first)?;
         // Expired outputs may have held the text too, and a flow must know that.
         if self.services.across
             && side == Side::Outputs
@@ -192,7 +243,7 @@ impl Options {
             let events = Range { last: recording.start().outputs - 1, ..numbers };
             terms.push(Term { events, ..Term::EVERYTHING });
         }
-        Ok((Selector { terms }, Marked { event, offsets: offsets.into_runs() }))
+        Ok(Asked { side, selector: Selector { terms }, first, is_text: true })
     }
 
     /// A flow may pass through any time and channel on its way, so only its ends are filtered.
@@ -204,14 +255,14 @@ impl Options {
         })
     }
 
-    /// For `--across`. What is `asked` about is told by `head` in JSON, and otherwise by `heading`.
+    /// For `--across`. What is `asked` about is told by `head` in JSON, and otherwise printed by `heading`.
     async fn print_flow(
         &self,
         target: &Target,
         query: Query,
         asked: Side,
         head: Value,
-        heading: impl FnOnce() -> anyhow::Result<String>,
+        heading: impl FnOnce() -> anyhow::Result<()>,
         next: &str,
     ) -> anyhow::Result<()> {
         let Options { services, filter, local, style, .. } = self;
@@ -221,7 +272,8 @@ impl Options {
         if style.json {
             return followed.print_json(head, &sifting, style);
         }
-        output::line(heading()?)?;
+        heading()?;
+        output::line("")?;
         followed.print_text(next, &sifting, style)
     }
 

@@ -3,7 +3,7 @@
 use contrail_machine::{InstructionCount, Time};
 use contrail_query::{Observed, Range};
 use contrail_recording::{Recording, Side};
-use contrail_views::{Marked, Request};
+use contrail_views::Request;
 use indicatif::HumanCount;
 
 use crate::{
@@ -53,14 +53,14 @@ async fn comparisons(
     most_instructions: u64,
     options: Options,
 ) -> anyhow::Result<()> {
-    let (sources, Marked { event: input, offsets }) =
-        options.asked(recording, Side::Inputs, numbers)?;
+    let asked = options.asked(recording, Side::Inputs, numbers)?;
+    let sources = asked.selector.clone();
     let Options { policy, filter, style, mut local, .. } = options;
     let room = local.resources.room_for_an_event();
     let times = filter.term(recording).await?.time;
     let moment = |time| contrail_views::moment_of(recording, Time(time));
     let from = times.first.checked_sub(1).map(moment).transpose()?.unwrap_or_default();
-    let first = from.max(input.instruction);
+    let first = from.max(asked.first.instruction);
     let wanted_end = moment(times.last)?.max(first);
     let last = wanted_end.0.min(first.0.saturating_add(most_instructions - 1));
 
@@ -70,21 +70,21 @@ async fn comparisons(
     let allowance = local.resources.set_aside();
     let mut decisions = question.ask(&local, allowance, &style).await?;
     decisions.cut_short |= last < wanted_end.0;
-    // The only input that these decisions can have read is the one that was asked about.
-    decisions.lines.iter_mut().for_each(|line| line.suspects.clear());
+    if asked.is_one_event(recording) {
+        // It is the only input that these decisions can have read, so it is not repeated for each.
+        decisions.lines.iter_mut().for_each(|line| line.suspects.clear());
+    }
     decisions.lines.sort_by_key(|line| line.instruction.0);
     if style.json {
         return output::json(&decisions);
     }
 
-    let inputs = &mut recording.event_bytes(Side::Inputs);
-    let input = style.read(Side::Inputs, inputs, input, offsets, room)?;
+    asked.print(recording, &style, room)?;
     let moments = [decisions.first_instruction, decisions.last_instruction]
         .map(|moment| InstructionCount(moment.0));
     let [from, to] = recording.times_at(&moments)?[..] else { unreachable!("one for each moment") };
     let mut text = format!(
-        "{}\nRead by {} on {} under policy {policy},\nin the {} instructions from {} to {}.\n{}\n",
-        style.text(&input),
+        "\nRead by {} on {} under policy {policy},\nin the {} instructions from {} to {}.\n{}\n",
         counted(decisions.decisions.0, "decision"),
         counted(decisions.line_count.into(), "line"),
         HumanCount(moments[1].0 - moments[0].0),

@@ -103,6 +103,22 @@ fn requests_in_one_packet_are_told_apart_by_their_framing() {
 }
 
 #[test]
+fn every_event_with_the_text_that_is_asked_about_is_shown_or_counted() {
+    let folder = shop();
+    let shows = |question: &str, options: &str, expected: &str| {
+        let told = folder.ok(&format!("contrail {question} {options} || true"));
+        assert!(told.contains(expected), "{question} {options}: {told}");
+    };
+    let replies = "sources rec --output 0- --text 9999";
+    shows(replies, "--across", "192.0.9.9");
+    shows(replies, "--across --limit 3", "... and 5 more");
+    shows(replies, "--channel 12345", "192.0.9.9");
+    shows("sinks rec --input 0- --text GET", "--compared", "192.0.9.9");
+    shows("sinks rec --input 0- --text Customer", "--across", "Customer: cy");
+    shows("sinks rec --input 0- --text 9999", "--channel 102", "also in 3 more inputs");
+}
+
+#[test]
 fn a_search_takes_a_regular_expression_a_peer_and_any_case() {
     let folder = shop();
     assert_eq!(found(&folder, "--matches '^C\\w+: [a-c]'"), ["Customer: ada", "Customer: cy"]);
