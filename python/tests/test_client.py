@@ -59,6 +59,18 @@ def test_a_table_is_the_same_here_in_parquet_and_in_csv(
     assert from_csv.cast(table.schema) == table
 
 
+@pytest.mark.parametrize("form", ["csv", "spreadsheet"])
+def test_a_csv_file_is_that_of_the_command(link: str, run: Run, folder: Path, form: str) -> None:
+    answer = contrail.connect(link).recording("morning").query(QUERIES["bytes"])
+    answer.to_csv(folder / "own.csv", events=True, spreadsheet=form == "spreadsheet")
+    options = ["--format", form, "--out", "command.csv", "--with-events", "--jobs=2"]
+    run("query", "morning", "--spec", "-", *options, input=json.dumps(QUERIES["bytes"]))
+    written = (folder / "own.csv").read_bytes()
+    assert written == (folder / "command.csv").read_bytes()
+    assert b"\0" not in written
+    assert (b",'1" in written) == (form == "spreadsheet")
+
+
 def test_a_table_says_what_the_canonical_answer_and_the_events_say(link: str, run: Run) -> None:
     morning = contrail.connect(link).recording("morning")
     query: contrail.Query = {"sinks": [{"events": (9000, 9100)}], "policy": "copy"}

@@ -6,6 +6,12 @@ import { expect, type Page } from "@playwright/test";
 import { asyncBufferFromFile, parquetReadObjects } from "hyparquet";
 import { button, message, PROGRAM, record, run, serve, test } from "./harness";
 
+const FORMATS = {
+  spreadsheet: "CSV for spreadsheets",
+  csv: "CSV for programs",
+  parquet: "Parquet",
+};
+
 /** The hostile message, a dense stretch of events, and some that are far apart. */
 const sinks = [[0, 1], [200, 400], ...[7000, 19_000, 30_001].map((one) => [one, one])].map(
   (events) => ({ events }),
@@ -44,16 +50,15 @@ for (const [grain, withEvents] of [
     await writeFile(spec, JSON.stringify({ sinks, grain }));
     await open(page, uiLink, { sinks, grain });
     await page.getByRole("checkbox").setChecked(withEvents);
-    for (const format of ["CSV", "Parquet"]) {
-      const options = ["--format", format.toLowerCase(), ...(withEvents ? ["--with-events"] : [])];
+    for (const [format, label] of Object.entries(FORMATS)) {
+      const options = ["--format", format, ...(withEvents ? ["--with-events"] : [])];
       await run(PROGRAM, "query", echo, "--spec", spec, "--out", out, "--jobs=2", ...options);
       const download = page.waitForEvent("download");
-      await button(page, format).click();
-      const read = format === "CSV" ? (path: string) => readFile(path, "utf8") : records;
+      await button(page, label).click();
+      const read = format === "parquet" ? records : (path: string) => readFile(path, "utf8");
       const [found, expected] = [await read(await (await download).path()), await read(out)];
       expect(expected.length).toBeGreaterThan(200);
-      // The hostile message's text goes beyond ASCII, so the page marks a CSV table that has it.
-      expect(found).toEqual(format === "CSV" && withEvents ? `\ufeff${expected}` : expected);
+      expect(found).toEqual(expected);
     }
   });
 }
@@ -69,7 +74,7 @@ test("a table that is too large is refused at once, with a command that works", 
   await expect(page.getByText("1,200,000 rows")).toBeVisible();
   const fetched: string[] = [];
   page.on("request", (request) => fetched.push(request.url()));
-  await button(page, "CSV").click();
+  await button(page, FORMATS.csv).click();
   await expect(page.getByRole("alert")).toContainText(
     "contrail query FOLDER --spec query.json --format csv",
   );
@@ -82,13 +87,13 @@ test("a table that is too large is refused at once, with a command that works", 
   expect((await readFile(out, "utf8")).trimEnd().split("\n")).toHaveLength(1_200_001);
 });
 
-test("a CSV table with letters beyond ASCII says that it is UTF-8", async ({ page, folder }) => {
+test("a table for spreadsheets says that it is UTF-8", async ({ page, folder }) => {
   const city = await record(join(folder, "city"), "tests/echo.c", [message(0, 7, "Köln")]);
   await serve(city, async (link) => {
     await open(page, link, { grain: "event" });
     const download = page.waitForEvent("download");
-    await button(page, "CSV").click();
-    expect(await readFile(await (await download).path(), "utf8")).toMatch(/^\ufeffsink.*"Köln"/s);
+    await button(page, FORMATS.spreadsheet).click();
+    expect(await readFile(await (await download).path(), "utf8")).toMatch(/^\ufeffsink.*"'Köln"/s);
   });
 });
 

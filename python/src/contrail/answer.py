@@ -1,14 +1,17 @@
 """Reading an answer, as rows or as a table. docs/users/tables.md defines the columns."""
 
 import copy
+import os
 import time
 from array import array
 from collections.abc import Iterable, Iterator
 from itertools import islice
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
 import pyarrow as pa
 
+from contrail.csv_file import write_csv
 from contrail.lookup import EventIndex
 from contrail.search import Search, search_parameters
 from contrail.sets import Decoder, Group, damaged, frames
@@ -31,6 +34,8 @@ EVENT_COLUMNS: dict[str, pa.DataType] = {
 }
 LAST_EVENT_COLUMNS: dict[str, pa.DataType] = {"time_ns": pa.uint64(), "bytes_cut": pa.uint64()}
 TEXT_BYTES_MAX = 1024
+SYMBOL_FOR_NUL = "\u2400"
+"""Many programs end a text at a NUL, and `sqlite3` does so silently."""
 
 Record = tuple[int | str, ...]
 
@@ -155,6 +160,13 @@ class Answer:
         frame.attrs.update(self._notes().items())
         return frame
 
+    def to_csv(
+        self, path: str | os.PathLike[str], *, events: bool = False, spreadsheet: bool = False
+    ) -> None:
+        """Writes the table for programs to read. With `spreadsheet`, it is for Excel and the like:
+        texts, times and long numbers begin with an apostrophe, so that those leave them alone."""
+        write_csv(self.to_batches(events=events), Path(path), spreadsheet)
+
     def _notes(self) -> dict[str, str]:
         notes = {"policy": self.policy, "not_followed": self.not_followed}
         return notes | ({"kept_from": self.kept_from.to_json()} if self.kept_from else {})
@@ -228,7 +240,7 @@ class Answer:
     def _describe(self, event: Event, identity: int) -> tuple[Record, Record]:
         """The cells of `EVENT_COLUMNS`, and those of `LAST_EVENT_COLUMNS`."""
         offset = identity - event.identities(self._grain)[0]
-        text = event.data[:TEXT_BYTES_MAX].decode(errors="replace")
+        text = event.data[:TEXT_BYTES_MAX].decode(errors="replace").replace("\0", SYMBOL_FOR_NUL)
         cells = event.number, offset, min(event.time, LATEST_TIME), event.channel, text
         return cells, (event.time, max(0, event.length - TEXT_BYTES_MAX))
 

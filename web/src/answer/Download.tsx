@@ -3,9 +3,13 @@ import { useEffect, useRef, useState } from "react";
 import { IS_LOCAL, type QueryStatus } from "../api/client";
 import { useIsGone } from "../api/recordings";
 import { Notice, Problem, Working } from "../parts/Notice";
-import { csv, parquet, TooLarge, tableOf } from "./table";
+import { csv, parquet, spreadsheet, TooLarge, tableOf } from "./table";
 
-const FORMATS = { csv: ["CSV", csv], parquet: ["Parquet", parquet] } as const;
+const FORMATS = {
+  spreadsheet: { label: "CSV for spreadsheets", write: spreadsheet, ending: "-spreadsheet.csv" },
+  csv: { label: "CSV for programs", write: csv, ending: ".csv" },
+  parquet: { label: "Parquet", write: parquet, ending: ".parquet" },
+};
 type Format = keyof typeof FORMATS;
 
 /** Long enough for the browser to have begun saving. */
@@ -31,7 +35,8 @@ export function Download({ status }: { status: QueryStatus }) {
       const { signal } = making.current;
       onProgress(0);
       const table = await tableOf(status, withEvents, { signal, onProgress });
-      saveFile(FORMATS[format][1](table), `answer-${status.id.slice(0, 8)}.${format}`);
+      const { write, ending } = FORMATS[format];
+      saveFile(write(table), `answer-${status.id.slice(0, 8)}${ending}`);
     },
   });
   const stop = () => {
@@ -41,14 +46,14 @@ export function Download({ status }: { status: QueryStatus }) {
   return (
     <>
       <div className="row">
-        {(["csv", "parquet"] as const).map((format) => (
+        {(Object.keys(FORMATS) as Format[]).map((format) => (
           <button
             key={format}
             type="button"
             disabled={save.isPending}
             onClick={() => save.mutate(format)}
           >
-            {FORMATS[format][0]}
+            {FORMATS[format].label}
           </button>
         ))}
         <label>

@@ -11,6 +11,10 @@ const TEXT_BYTES = 1024;
 /** Half of the events that the API lists at once. */
 const NEARBY_EVENTS = 50n;
 const LATEST_TIME = 2n ** 63n - 1n;
+/** Many programs end a text at a NUL, and `sqlite3` does so silently. */
+const SYMBOL_FOR_NUL = "\u2400";
+/** A spreadsheet keeps 15 digits of a number. */
+const SPREADSHEET_NUMBER_MAX = 10n ** 15n - 1n;
 
 type Cell = bigint | string;
 export type Table = { names: string[]; records: Cell[][]; about: Record<string, string> };
@@ -155,7 +159,9 @@ function knownOf(excerpt: Excerpt, isByte: boolean): Known {
   const first = isByte ? BigInt(excerpt.position) : number;
   const pairs = excerpt.hex.slice(0, 2 * TEXT_BYTES).match(/../g) ?? [];
   const bytes = Uint8Array.from(pairs, (pair) => Number.parseInt(pair, 16));
-  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  const text = new TextDecoder("utf-8", { ignoreBOM: true })
+    .decode(bytes)
+    .replaceAll("\0", SYMBOL_FOR_NUL);
   return {
     number,
     first,
@@ -166,18 +172,22 @@ function knownOf(excerpt: Excerpt, isByte: boolean): Known {
   };
 }
 
-export function csv({ names, records }: Table): Blob {
+export const csv = (table: Table) => new Blob(csvLines(table, ""));
+
+/** Excel takes a file for UTF-8 only by its byte order mark. */
+export const spreadsheet = (table: Table) => new Blob(["\ufeff", ...csvLines(table, "'")]);
+
+/** `mark` goes before each cell that the reader would otherwise change. */
+function csvLines({ names, records }: Table, mark: string): string[] {
   const written = (cell: Cell, column: number) => {
-    if (typeof cell === "string") return `"${cell.replaceAll('"', '""')}"`;
-    if (!names[column]?.endsWith("_time")) return cell;
+    if (typeof cell === "string") return `"${mark}${cell.replaceAll('"', '""')}"`;
+    if (!names[column]?.endsWith("_time"))
+      return cell > SPREADSHEET_NUMBER_MAX ? mark + cell : cell;
     const second = new Date(Number(cell / 1_000_000n)).toISOString().slice(0, 19);
-    return `${second}.${`${cell % 1_000_000_000n}`.padStart(9, "0")}Z`;
+    return `${mark}${second}.${`${cell % 1_000_000_000n}`.padStart(9, "0")}Z`;
   };
   const lines = [names, ...records.map((record) => record.map(written))];
-  const texts = lines.map((line) => `${line.join(",")}\n`);
-  // Excel takes a file for UTF-8 only by its byte order mark.
-  const mark = texts.some((text) => /\P{ASCII}/u.test(text)) ? "\ufeff" : "";
-  return new Blob([mark, ...texts]);
+  return lines.map((line) => `${line.join(",")}\n`);
 }
 
 export function parquet({ names, records, about }: Table): Blob {

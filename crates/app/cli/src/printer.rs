@@ -15,7 +15,7 @@ use crate::{
     exit::bad_input,
     files::{Draft, writing},
     listing, output,
-    table::{Destination, Encoding, Events, Table},
+    table::{CsvReader, Destination, Encoding, Events, Table},
 };
 
 #[derive(Debug, clap::Args)]
@@ -43,8 +43,10 @@ pub(crate) enum Format {
     Canonical,
     /// One object, which is closed only once the answer is complete
     Json,
-    /// A table with the columns sink, source_first and source_last
+    /// A table with the columns sink, source_first and source_last, for programs to read
     Csv,
+    /// The same table as a CSV file for Excel and the like, in which texts and times begin with an apostrophe
+    Spreadsheet,
     /// The same table, for pandas, DuckDB and the like
     Parquet,
 }
@@ -70,7 +72,7 @@ impl Format {
         match self {
             Format::Canonical => "txt",
             Format::Json => "json",
-            Format::Csv => "csv",
+            Format::Csv | Format::Spreadsheet => "csv",
             Format::Parquet => "parquet",
         }
     }
@@ -94,14 +96,18 @@ impl Form {
     ) -> anyhow::Result<Printer> {
         let format = if self.json { Format::Json } else { self.format };
         if events.is_some() && matches!(format, Format::Canonical | Format::Json) {
-            return Err(bad_input(anyhow!("--with-events needs --format csv or parquet")));
+            return Err(bad_input(anyhow!(
+                "--with-events needs --format csv or parquet, or spreadsheet"
+            )));
         }
         if format == Format::Parquet && self.out.is_none() && io::stdout().is_terminal() {
             return Err(bad_input(anyhow!("Parquet is not text: name a file with --out")));
         }
         let (destination, unfinished): (Destination, _) = match &self.out {
             // Only a table has the events' texts, which are exact anywhere but on a terminal.
-            None if format == Format::Csv && io::stdout().is_terminal() => {
+            None if matches!(format, Format::Csv | Format::Spreadsheet)
+                && io::stdout().is_terminal() =>
+            {
                 (Box::new(output::Text::new()), None)
             }
             None => (Box::new(output::Stream), None),
@@ -114,13 +120,15 @@ impl Form {
                 (Box::new(file), Some(draft))
             }
         };
+        let table = |encoding, destination| {
+            Table::new(encoding, destination, note, events).map(Encoder::Table)
+        };
         let encoder = match format {
             Format::Canonical => Encoder::Canonical(ParallelSpelling::new(destination)),
             Format::Json => Encoder::Json(destination, note.clone()),
-            Format::Csv => Encoder::Table(Table::new(Encoding::Csv, destination, note, events)?),
-            Format::Parquet => {
-                Encoder::Table(Table::new(Encoding::Parquet, destination, note, events)?)
-            }
+            Format::Csv => table(Encoding::Csv(CsvReader::Program), destination)?,
+            Format::Spreadsheet => table(Encoding::Csv(CsvReader::Spreadsheet), destination)?,
+            Format::Parquet => table(Encoding::Parquet, destination)?,
         };
         Ok(Printer { encoder, unfinished, joiner: Joiner::default(), rows: 0 })
     }

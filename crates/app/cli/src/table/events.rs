@@ -9,6 +9,8 @@ use super::{Cell, Column, Run, Type, Writer};
 
 /// As much of an event as the API lists.
 const TEXT_BYTES_MAX: u32 = 1024;
+/// Many programs end a text at a NUL, and `sqlite3` does so silently.
+const SYMBOL_FOR_NUL: &str = "\u{2400}";
 /// How many inputs are held at once. Their texts take at most three times [`TEXT_BYTES_MAX`] each.
 const INPUTS_HELD_MAX: usize = 1 << 14;
 /// The same for outputs. Each run has one.
@@ -130,7 +132,7 @@ impl Events {
         let describe = |event: Result<Event, _>| {
             let event = event?;
             let text = bytes.read(event.position, event.len.min(TEXT_BYTES_MAX))?;
-            let text = String::from_utf8_lossy(text).into_owned();
+            let text = String::from_utf8_lossy(text).replace('\0', SYMBOL_FOR_NUL);
             Ok(Described { event, identities: identities(&event, self.grain), text })
         };
         self.recording.events_among(side, self.grain, &runs).take(limit).map(describe).collect()

@@ -177,16 +177,3 @@ fn a_table_is_exact_in_a_pipe_and_steers_no_terminal() {
     let shown = folder.ok("python3 -c 'import pty; pty.spawn([\"sh\", \"table.sh\"])'");
     assert!(shown.contains("\\u001b[2J") && !shown.contains(STEERING), "{shown:?}");
 }
-
-/// Excel takes a file for UTF-8 only by its byte order mark.
-#[test]
-fn a_csv_table_says_that_it_is_utf_8() {
-    let folder = crate::questions::built("int main(void) {}", &[(1, 7, "Köln")]);
-    folder.write("shop.elf", contrail_testkit::echo_elf(16));
-    folder.ok(&format!("{} rec", crate::questions::RECORD));
-    let table = folder.ok("echo {} | contrail query rec --spec - --format csv --with-events");
-    assert!(table.contains("Köln"));
-    contrail_testkit::open_bug("R12", "it has no mark", || {
-        assert!(table.starts_with('\u{feff}'), "it has no mark")
-    });
-}

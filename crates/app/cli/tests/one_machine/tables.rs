@@ -49,6 +49,30 @@ fn a_run_is_split_between_its_events_whose_text_is_quoted() {
 }
 
 #[test]
+fn sqlite_imports_every_text_whole() {
+    let texts = ["A\0order 4471", "=1+1", "0171", "Köln", "a,\"b\"\r\nc\r"];
+    let folder = with_sum_of(texts.map(Vec::from));
+    folder.ok("contrail query rec --spec all.json --format csv --with-events --out a.csv");
+    let import = "sqlite3 -json :memory: '.import --csv a.csv a' 'select source_text from a'";
+    let record = |text: &str| serde_json::json!({ "source_text": text.replace('\0', "␀") });
+    assert_eq!(folder.json(import), serde_json::json!(texts.map(record)));
+}
+
+#[test]
+fn a_csv_table_says_that_it_is_utf_8_and_marks_its_texts_for_a_spreadsheet() {
+    let folder = with_sum_of(["=1+1", "4111222233334444", "0171", "Köln"].map(Vec::from));
+    let table = "contrail query rec --spec all.json --format spreadsheet --with-events";
+    assert!(folder.ok(table).starts_with("\u{feff}sink,"));
+    assert_eq!(
+        folder.ok(&format!("{table} | cut -d, -f11-13 | tail -n +2")),
+        "'1970-01-01T00:00:01.500000000Z,7,\"'=1+1\"\n\
+         '1970-01-01T00:00:01.500000001Z,7,\"'4111222233334444\"\n\
+         '1970-01-01T00:00:01.500000002Z,7,\"'0171\"\n\
+         '1970-01-01T00:00:01.500000003Z,7,\"'Köln\"\n"
+    );
+}
+
+#[test]
 fn a_table_says_how_much_of_a_text_it_cut() {
     let folder = with_sum_of([1024, 1500].map(|len| vec![b'x'; len]));
     let table = "contrail query rec --spec all.json --format csv --with-events";
