@@ -76,12 +76,12 @@ test("a table that is too large is refused at once, with a command that works", 
   page.on("request", (request) => fetched.push(request.url()));
   await button(page, FORMATS.csv).click();
   await expect(page.getByRole("alert")).toContainText(
-    "contrail query FOLDER --spec query.json --format csv",
+    /contrail query FOLDER --spec query-[\w-]+\.json --format csv/,
   );
   expect(fetched.filter((url) => url.includes("/results"))).toEqual([]);
 
   const download = page.waitForEvent("download");
-  await button(page, "Save query.json").click();
+  await button(page, "Save the query").click();
   const [spec, out] = [await (await download).path(), join(folder, "large.csv")];
   await run(PROGRAM, "query", echo, "--spec", spec, "--format", "csv", "--out", out, "--jobs=2");
   expect((await readFile(out, "utf8")).trimEnd().split("\n")).toHaveLength(1_200_001);
@@ -95,6 +95,22 @@ test("a table for spreadsheets says that it is UTF-8", async ({ page, folder }) 
     await button(page, FORMATS.spreadsheet).click();
     expect(await readFile(await (await download).path(), "utf8")).toMatch(/^\ufeffsink.*"'Köln"/s);
   });
+});
+
+test("different tables are saved under different names", async ({ page, uiLink }) => {
+  const names = new Set<string>();
+  for (const event of [2, 3]) {
+    await open(page, uiLink, { sinks: [{ events: [event, event] }] });
+    for (const withEvents of [true, false]) {
+      await page.getByRole("checkbox").setChecked(withEvents);
+      for (const label of [FORMATS.csv, FORMATS.spreadsheet]) {
+        const download = page.waitForEvent("download");
+        await button(page, label).click();
+        names.add((await download).suggestedFilename());
+      }
+    }
+  }
+  expect(names.size).toBe(8);
 });
 
 test("a table says how much of a long text it cuts", async ({ page, folder }) => {

@@ -4,7 +4,17 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
-import { firstReply, message, PROGRAM, recordEcho, region, search, signIn, test } from "./harness";
+import {
+  button,
+  firstReply,
+  message,
+  PROGRAM,
+  recordEcho,
+  region,
+  search,
+  signIn,
+  test,
+} from "./harness";
 
 test("names and ISO times work over HTTP, for those who may read", async ({
   page,
@@ -97,9 +107,39 @@ test("a growing run that is open stays itself when a later one takes its name", 
     await expect(region(page, "Events")).toContainText("order of the first");
     await page.reload();
     await expect(region(page, "Events")).toContainText("order of the first");
+
+    const [oldRun, byName] = [page.url(), `${cluster.urls[0]}/#/recordings/restarted`];
+    await page.getByRole("link", { name: "Open restarted" }).click();
+    await expect(region(page, "Events")).toContainText("order of the second");
+    await expect(page.getByText("A later run has taken")).toBeHidden();
+    await page.goto(oldRun);
+    await expect(region(page, "Events")).toContainText("order of the first");
+    await page.goto(byName);
+    await expect(region(page, "Events")).toContainText("order of the second");
+    recorders.push(start("order of the third"));
+    await expect.poll(async () => (await listed()).match(/restarted~/g)).toHaveLength(2);
+    await page.goto(byName);
+    await expect(region(page, "Events")).toContainText("order of the third");
   } finally {
     const exits = recorders.map((recorder) => once(recorder, "exit"));
     for (const recorder of recorders) recorder.stdin.end();
     await Promise.all(exits);
   }
+});
+
+test("a search that is repeated finds what has arrived since", async ({
+  page,
+  cluster,
+  folder,
+}) => {
+  const upload = async (parcels: number) =>
+    cluster.contrail("upload", await recordEcho(folder, parcels), "--name", `depot-${parcels}`);
+  await upload(5);
+  await page.goto(`${cluster.urls[0]}/#/search`);
+  await signIn(page, cluster.token);
+  await search(page, { text: "parcel P7 ", names: "depot-*" });
+  await expect(region(page, "Coverage")).toContainText("0 events in all of 1 recording");
+  await upload(8);
+  await button(page, "Search").click();
+  await expect(region(page, "Coverage")).toContainText("2 events in all of 2 recordings");
 });

@@ -176,6 +176,28 @@ test("Sift takes a preset or expressions for the framing of a field", async ({ p
   });
 });
 
+test("a group that is loading shows none of the previous group's events", async ({ page }) => {
+  await button(page, "What did the inputs touch?").click();
+  await button(page, "sift outputs").click();
+  await button(page, "field").click();
+  await search(page, { field: "TRACK (5[89])\\d;" });
+  const [groups, outputs] = [region(page, "Groups"), region(page, "outputs")];
+  await button(groups, "58").click();
+  await expect(outputs).toContainText("TRACK 580;");
+
+  let release = () => {};
+  const released = new Promise<void>((resolve) => {
+    release = resolve;
+  });
+  await page.route(/within=59/, (route) => released.then(() => route.continue()));
+  await button(groups, "59").click();
+  await expect(page.getByText("Reading the answer")).toBeVisible();
+  await expect(page.getByText("TRACK 580;")).toBeHidden();
+  await expect(groups).toBeVisible();
+  release();
+  await expect(outputs).toContainText("TRACK 590;");
+});
+
 test("a wide question is not asked as if it heeded a peer", async ({ page }) => {
   await page.locator("[name=peer]").fill("10.9.9.9");
   await expect(button(page, "What did the inputs touch?")).toBeDisabled();

@@ -12,7 +12,7 @@ export function Details({ status: { id, state, progress } }: { status: QueryStat
     async mutationFn() {
       const request = { params: { path: { id } }, parseAs: "blob" } as const;
       const file = await body(api.GET("/v1/queries/{id}/trace", request));
-      saveFile(file, `trace-${id.slice(0, 8)}.json`);
+      saveFile(file, `trace-${id}.json`);
     },
   });
   const held = state === "running" && progress?.held;

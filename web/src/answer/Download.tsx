@@ -36,7 +36,7 @@ export function Download({ status }: { status: QueryStatus }) {
       onProgress(0);
       const table = await tableOf(status, withEvents, { signal, onProgress });
       const { write, ending } = FORMATS[format];
-      saveFile(write(table), `answer-${status.id.slice(0, 8)}${ending}`);
+      saveFile(write(table), `answer-${status.id}${withEvents ? "-events" : ""}${ending}`);
     },
   });
   const stop = () => {
@@ -88,13 +88,14 @@ export function Download({ status }: { status: QueryStatus }) {
 
 /** Only a cluster keeps queries for the command line to read. On one machine it asks afresh. */
 function ByCommand({ status, options }: { status: QueryStatus; options: string }) {
-  const command = IS_LOCAL ? "query FOLDER --spec query.json" : `results ${status.id}`;
+  const queryFile = `query-${status.id}.json`;
+  const command = IS_LOCAL ? `query FOLDER --spec ${queryFile}` : `results ${status.id}`;
   const saveQuery = IS_LOCAL && (
     <button
       type="button"
-      onClick={() => saveFile(new Blob([JSON.stringify(status.query)]), "query.json")}
+      onClick={() => saveFile(new Blob([JSON.stringify(status.query)]), queryFile)}
     >
-      Save query.json
+      Save the query
     </button>
   );
   return (

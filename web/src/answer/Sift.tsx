@@ -1,6 +1,6 @@
 // One side of a whole answer as a list, which can be searched, sorted and grouped.
 
-import { keepPreviousData, useQuery } from "@tanstack/react-query";
+import { useQuery } from "@tanstack/react-query";
 import { amended, useAddress, whole } from "../address";
 import { api, body, type QueryStatus, type Side } from "../api/client";
 import { questionOf } from "../api/question";
@@ -18,7 +18,6 @@ export function useAnswerEvents(id: string, query: Sifting) {
   return useQuery({
     queryKey: ["answer-events", params],
     queryFn: ({ signal }) => body(api.GET("/v1/queries/{id}/events", { params, signal })),
-    placeholderData: keepPreviousData,
   });
 }
 
@@ -52,10 +51,14 @@ export function Sift({ status, side }: { status: QueryStatus; side: Side }) {
   return (
     <>
       <SiftForm side={side} />
-      <Awaiting request={request} doing="Reading the answer" />
-      {found?.nearly_all && <NearlyAll status={status} side={side} />}
-      {found && (
-        <div className="sides" aria-busy={request.isPlaceholderData}>
+      {(found ?? groups.data)?.nearly_all && <NearlyAll status={status} side={side} />}
+      <div className="sides">
+        {!found && (
+          <div className="panel column">
+            <Awaiting request={request} doing="Reading the answer" />
+          </div>
+        )}
+        {found && (
           <section className="panel column" aria-label={`${side}s`}>
             <div className="column-head row">
               <h2 className="grows">
@@ -86,17 +89,17 @@ export function Sift({ status, side }: { status: QueryStatus; side: Side }) {
               )}
             </div>
           </section>
-          {group && groups.data && !groups.isPlaceholderData && (
-            <Groups
-              groups={groups.data.groups}
-              grouping={group}
-              side={side}
-              chosen={within}
-              key={group}
-            />
-          )}
-        </div>
-      )}
+        )}
+        {group && groups.data && (
+          <Groups
+            groups={groups.data.groups}
+            grouping={group}
+            side={side}
+            chosen={within}
+            key={group}
+          />
+        )}
+      </div>
     </>
   );
 }

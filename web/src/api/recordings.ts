@@ -1,9 +1,12 @@
 // An ID names one length of a run. While the run is being recorded, each new length has a new ID.
 
 import { useQuery } from "@tanstack/react-query";
-import { useEffect, useRef } from "react";
+import { useEffect, useId, useRef } from "react";
 import { adjust, useAddress } from "../address";
 import { api, body, failureOf, type Recording } from "./client";
+
+/** A run that loses its name gets so many digits of its claim after a `~`. */
+const NAME_SUFFIX_DIGITS = 8;
 
 const describe = (id: string) => body(api.GET("/v1/recordings/{id}", { params: { path: { id } } }));
 
@@ -35,7 +38,8 @@ export function useIsGone(id: string): boolean {
 
 /** All that is saved of the run, as of when the view was opened or last refreshed. */
 export function useNewestLength(id: string, claim?: string) {
-  const opened = useRef<Newest>(undefined);
+  // A name may have passed to another run since an earlier view, so no two views share the result.
+  const [opened, view] = [useRef<Newest>(undefined), useId()];
   const queryFn = async () => {
     opened.current = await newestLength(
       id,
@@ -43,10 +47,27 @@ export function useNewestLength(id: string, claim?: string) {
     );
     return opened.current;
   };
-  return useQuery({ queryKey: ["newest length", id, claim], queryFn, gcTime: 0 });
+  return useQuery({ queryKey: ["newest length", view, id, claim], queryFn, gcTime: 0 });
 }
 
-/** The same for the address's run, whose claim it adds there: a name moves on, and an ID expires. */
+/** The later run that has taken this one's name, if the user may read it. */
+export function useSuccessor(run: Recording): Recording | undefined {
+  const suffix = `~${run.claim?.slice(0, NAME_SUFFIX_DIGITS)}`;
+  const name = run.name.endsWith(suffix) ? run.name.slice(0, -suffix.length) : undefined;
+  const { data } = useQuery({
+    queryKey: ["namesakes", name],
+    queryFn: () => body(api.GET("/v1/recordings", { params: { query: { of: name } } })),
+    enabled: !!name,
+    staleTime: 0,
+  });
+  const started = (one: Recording) =>
+    one.started_unix_milliseconds ?? 1000 * one.uploaded_unix_seconds;
+  return data?.recordings.find(
+    (one) => one.name === name && one.owner === run.owner && started(one) >= started(run),
+  );
+}
+
+/** The newest length of the address's run, whose claim it adds there: a name moves on, and an ID expires. */
 export function useAddressedRun(id: string) {
   const [{ claim }, added] = [useAddress().settings, useRef<string>(undefined)];
   const request = useNewestLength(id, claim === added.current ? undefined : claim);

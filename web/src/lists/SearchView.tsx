@@ -1,6 +1,6 @@
 // One search of many recordings. It says how far it has come, since finding nothing means little before its end.
 
-import { useInfiniteQuery } from "@tanstack/react-query";
+import { useInfiniteQuery, useQueryClient } from "@tanstack/react-query";
 import { type FormEvent, useEffect, useRef } from "react";
 import { amended, go, type Settings, useAddress } from "../address";
 import { api, body, type Schemas } from "../api/client";
@@ -15,6 +15,7 @@ type Page = Schemas["ManyEventsPage"];
 
 /** A search goes on by itself until it has found this many. */
 const EVENTS_WANTED = 50;
+const CACHE_KEY = "many-events";
 const FIELDS = {
   names: ["Names", "shop-*"],
   labels: ["Labels", "service=gateway"],
@@ -27,7 +28,7 @@ function useSearchOfMany(settings: Settings) {
   const { names, labels, since, until, text, peer } = settings;
   const query = { ...searchIn(settings), names, labels, from: since, to: until };
   const request = useInfiniteQuery({
-    queryKey: ["many-events", query],
+    queryKey: [CACHE_KEY, query],
     queryFn: ({ pageParam: start, signal }) =>
       body(api.GET("/v1/events", { params: { query: { ...query, start } }, signal })),
     initialPageParam: undefined as string | undefined,
@@ -71,9 +72,13 @@ export function SearchView() {
 
 function Fields() {
   const [{ settings }, form] = [useAddress(), useRef<HTMLFormElement>(null)];
+  const cache = useQueryClient();
   const apply = (changes?: Settings) => {
     const typed = Object.fromEntries(new FormData(form.current ?? undefined)) as Settings;
-    go(amended({ ...typed, ...changes }));
+    const [before, after] = [amended({}), amended({ ...typed, ...changes })];
+    // Runs grow and begin, so the same search may find more this time.
+    if (after === before) cache.resetQueries({ queryKey: [CACHE_KEY] });
+    else go(after);
   };
   const submit = (event: FormEvent) => {
     event.preventDefault();

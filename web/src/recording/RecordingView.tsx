@@ -1,8 +1,8 @@
 import { useInfiniteQuery } from "@tanstack/react-query";
-import { useEffect, useMemo } from "react";
+import { useEffect, useMemo, useState } from "react";
 import { link, useAddress } from "../address";
 import { api, body, type Excerpt, IS_LOCAL, type Recording } from "../api/client";
-import { mayGrow, useAddressedRun } from "../api/recordings";
+import { mayGrow, useAddressedRun, useSuccessor } from "../api/recordings";
 import { keyOf } from "../bytes/selection";
 import { Expired } from "../parts/Expired";
 import { Awaiting } from "../parts/Notice";
@@ -52,7 +52,15 @@ function useSearch(id: string) {
 
 export type Search = ReturnType<typeof useSearch>;
 
+/** An address that loses its claim was entered anew, and means whichever run has the name now. */
 export function RecordingView({ id }: { id: string }) {
+  const { claim } = useAddress().settings;
+  const [visit, setVisit] = useState({ claim, count: 0 });
+  if (claim !== visit.claim) setVisit({ claim, count: visit.count + (visit.claim ? 1 : 0) });
+  return <Run key={visit.count} id={id} />;
+}
+
+function Run({ id }: { id: string }) {
   const request = useAddressedRun(id);
   const earlier = request.data?.earlier;
   const recording = earlier ?? request.data;
@@ -64,9 +72,10 @@ export function RecordingView({ id }: { id: string }) {
       </main>
     );
   }
+  // A run that was opened by its name may have lost that since.
+  const mayChange = mayGrow(recording) || recording.id !== id;
   const refresh = async () =>
-    (mayGrow(recording) && !earlier && (await request.refetch({ throwOnError: true })).data) ||
-    recording;
+    (mayChange && !earlier && (await request.refetch({ throwOnError: true })).data) || recording;
   return (
     <RunClock value={clock}>
       <SearchFields recording={recording} refresh={refresh}>
@@ -81,6 +90,7 @@ function Opened({ recording, later }: { recording: Recording; later?: Recording 
   const { id, name, facts, first_time, last_time } = recording;
   const [{ settings }, clock, search] = [useAddress(), useClock(), useSearch(id)];
   const times = timesOf({ from: first_time ?? "0", to: last_time ?? "0" });
+  const successor = useSuccessor(later ?? recording);
   const chosen = search.events.find((event) => keyOf(event) === settings.event);
   return (
     <main className="fills">
@@ -94,7 +104,14 @@ function Opened({ recording, later }: { recording: Recording; later?: Recording 
           {facts.end === "fault" && " · ended in a fault"}
         </p>
       </div>
-      {mayGrow(recording) && <Unfinished until={clock.moment(times.to)} later={later} />}
+      {successor && <Replaced by={successor} />}
+      {mayGrow(recording) && (
+        <Unfinished
+          until={clock.moment(times.to)}
+          later={later}
+          isOver={!!(later ?? recording).over_by}
+        />
+      )}
       <Expired keptFrom={facts.kept_from} />
       <Graphs key={id} id={id} />
       <Timeline id={id} all={times} search={search} chosen={chosen} />
@@ -107,9 +124,23 @@ function Opened({ recording, later }: { recording: Recording; later?: Recording 
   );
 }
 
-const Unfinished = ({ until, later }: { until: string; later?: Recording }) => (
+const Replaced = ({ by: { name, claim } }: { by: Recording }) => (
   <p role="note">
-    <strong>This run is still being recorded, or was cut short.</strong> It is shown up to {until}.{" "}
+    <strong>A later run has taken this one's name.</strong>{" "}
+    <a href={link(`/recordings/${encodeURIComponent(name)}`, { claim })}>Open {name}</a>
+  </p>
+);
+
+type UnfinishedProps = { until: string; later?: Recording; isOver: boolean };
+
+const Unfinished = ({ until, later, isOver }: UnfinishedProps) => (
+  <p role="note">
+    <strong>
+      {isOver
+        ? "This run's recorder is gone, and its end has not been saved."
+        : "This run is still being recorded, or was cut short."}
+    </strong>{" "}
+    It is shown up to {until}.{" "}
     {later ? (
       <a href={link(`/recordings/${later.id}`, { claim: later.claim })}>
         Open its newest part, which begins later
