@@ -305,13 +305,9 @@ fn field_among<'m, 'a>(
     let class = |member: &Member<'_>| {
         member.bases.last().filter(|_| member.is_virtual()).map(|it| it.1.clone())
     };
-    let is_in_diamond = |member: &Member<'_>| {
-        member.is_virtual() && meant.iter().filter(|it| class(it) == class(member)).count() > 1
-    };
     let is_hidden = |member: &Member<'_>| {
-        // A declaration may bring a hidden field back, so both are offered. A diamond's is hidden on purpose.
-        let may_return = !is_in_diamond(member);
-        let may_yield = |it: &Member<'_>| it.name == written && it.may_be_redeclared && may_return;
+        // A declaration may bring a hidden field back, so both are offered.
+        let may_yield = |it: &Member<'_>| it.name == written && it.may_be_redeclared;
         is_redeclared(member)
             || meant.iter().any(|it| !is_redeclared(it) && !may_yield(it) && it.hides(member))
     };

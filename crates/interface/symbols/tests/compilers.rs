@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, path::Path, process::Command};
 
 use contrail_machine::{Address, Program};
 use contrail_symbols::{Global, GlobalError, Symbols};
-use contrail_testkit::open_bug;
 use object::{Object, ObjectSection, ObjectSymbol};
 
 /// A name, its type, and its value before the guest runs.
@@ -213,7 +212,7 @@ fn an_inherited_field_is_the_one_that_cpp_means_or_is_refused_with_the_reason() 
             assert_eq!(initial_value(&elf, name).1.unwrap(), value, "{name}");
         }
         assert_eq!(Global::find(&elf, "shop.name"), Err(GlobalError::Virtual("name".into())));
-        assert_eq!(initial_value(&elf, "classes.cpp::chain.name").1.unwrap(), "0");
+        assert_eq!(initial_value(&elf, "classes.cpp::chain.Branded::name").1.unwrap(), "0");
         assert!(matches!(Global::find(&elf, "agent.id"), Err(GlobalError::NoField(..))));
         assert!(matches!(Global::find(&elf, "merger.id"), Err(GlobalError::AmbiguousField(_))));
         assert!(initial_value(&elf, "shop").1.unwrap().contains("name = ..."));
@@ -248,10 +247,19 @@ fn a_using_declaration_brings_back_the_field_of_a_virtual_base() {
 
 #[test]
 fn a_using_declaration_brings_back_the_field_at_the_top_of_a_diamond() {
-    let [by_gcc, by_clang] = with_classes()
-        .map(|elf| matches!(Global::find(&elf, "outlet.name"), Err(GlobalError::Virtual(_))));
-    assert!(by_gcc);
-    open_bug("F3", "it is the other", || assert!(by_clang, "it is the other"));
+    let [by_gcc, by_clang] = with_classes();
+    assert!(matches!(Global::find(&by_gcc, "outlet.name"), Err(GlobalError::Virtual(_))));
+    assert_eq!(initial_value(&by_gcc, "chain.name").0.unwrap(), "short int");
+    // Clang describes the two classes alike, so neither name can be answered.
+    for name in ["outlet.name", "chain.name"] {
+        let Err(GlobalError::AmbiguousField(offered)) = Global::find(&by_clang, name) else {
+            panic!("{name} was given one of two meanings");
+        };
+        for field in ["Branded::name", "Branded::Named::name"] {
+            assert!(offered.iter().any(|it| it == field), "{offered:?}");
+        }
+    }
+    assert_eq!(initial_value(&by_clang, "outlet.Branded::name").0.unwrap(), "short");
 }
 
 #[test]
