@@ -39,6 +39,7 @@ def events_of_pages(pages: Iterable[dict[str, Any]]) -> Iterator[Event]:
     # An event that ends one split text and begins another can be on two pages.
     latest: dict[tuple[str | None, Side, int], int] = {}
     for page in pages:
+        warn_of_unknown_peers(page)
         events = map(Event.from_json, page["events"] + page.get("earlier_parts", []))
         for event in sorted(events, key=lambda event: event.instruction):
             stream = event.recording, event.side, event.channel
@@ -79,6 +80,11 @@ def _nanoseconds(moment: datetime) -> int:
 def warn_of_gap(message: str) -> None:
     """`warnings.warn` shows a text only once, after which partial searches would look whole."""
     warnings.warn_explicit(message, UserWarning, "contrail", 0, module=__name__)
+
+
+def warn_of_unknown_peers(page: dict[str, Any]) -> None:
+    if count := int(page.get("unknown_peers", 0)):
+        warn_of_gap(f"The result is incomplete, since the peers of {count} events have expired.")
 
 
 def warn_if_unsaved(name: str, page: dict[str, Any]) -> dict[str, Any]:

@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
+from contrail.search import warn_of_unknown_peers
 from contrail.transport import ContrailError, Transport
 from contrail.values import Event, Framing, Grouping, Size
 
@@ -23,6 +24,8 @@ def await_answer(transport: Transport, query_id: str) -> Size:
 def sifted_events(transport: Transport, path: str, params: dict[str, Any]) -> Iterator[Event]:
     while True:
         page = _whole(transport.call("GET", path, params=params))
+        if "after" not in params:
+            warn_of_unknown_peers(page)
         yield from map(Event.from_json, page["listed"])
         if int(page["skipped"]) + len(page["listed"]) >= int(page["matching"]):
             return
@@ -45,8 +48,9 @@ def sifted_groups(
         params["requests"], params["replies"] = framing
     else:
         params["framing"] = framing
-    groups = _whole(transport.call("GET", path, params=params))["groups"]
-    return {group["name"]: int(group["events"]) for group in groups}
+    page = _whole(transport.call("GET", path, params=params))
+    warn_of_unknown_peers(page)
+    return {group["name"]: int(group["events"]) for group in page["groups"]}
 
 
 def _whole(page: dict[str, Any]) -> dict[str, Any]:

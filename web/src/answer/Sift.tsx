@@ -7,6 +7,7 @@ import { questionOf } from "../api/question";
 import type { operations } from "../api/schema";
 import { Shown } from "../bytes/Shown";
 import { Awaiting } from "../parts/Notice";
+import { UnknownPeers } from "../parts/UnknownPeers";
 import { counted, digits, span } from "../words";
 import { Groups } from "./Groups";
 import { SiftForm, siftingIn } from "./SiftForm";
@@ -52,6 +53,7 @@ export function Sift({ status, side }: { status: QueryStatus; side: Side }) {
     <>
       <SiftForm side={side} />
       {(found ?? groups.data)?.nearly_all && <NearlyAll status={status} side={side} />}
+      <UnknownPeers pages={found && [found]} />
       <div className="sides">
         {!found && (
           <div className="panel column">

@@ -8,6 +8,7 @@ import { Shown } from "../bytes/Shown";
 import { keyOf } from "../bytes/selection";
 import { Choice, MatchChoice } from "../parts/Choice";
 import { Awaiting, Notice, Working } from "../parts/Notice";
+import { UnknownPeers } from "../parts/UnknownPeers";
 import { searchIn, sideIn } from "../recording/filter";
 import { counted } from "../words";
 
@@ -57,6 +58,7 @@ export function SearchView() {
       <Fields />
       {request.isEnabled && <Awaiting request={request} doing="Searching" />}
       {pages && <Coverage pages={pages} found={events.size} />}
+      <UnknownPeers pages={pages} />
       {[...events].map(([key, event]) => (
         <Shown key={key} recording={event.recording ?? ""} event={event} />
       ))}

@@ -5,6 +5,7 @@ import { bytesOf, glyphOf, hexOf, keyOf, markedOf } from "../bytes/selection";
 import { useKeys } from "../keys";
 import { Awaiting, Notice, Working } from "../parts/Notice";
 import { useClock } from "../parts/time";
+import { UnknownPeers } from "../parts/UnknownPeers";
 import { channelLabel, counted, describeChannel } from "../words";
 import { channelsIn } from "./filter";
 import type { Search } from "./RecordingView";
@@ -29,6 +30,7 @@ export function EventList({ search, instructions }: { search: Search; instructio
   const isOver = request.isSuccess && !request.hasNextPage;
   return (
     <section className="panel scrolls" aria-label="Events">
+      <UnknownPeers pages={request.data?.pages} />
       {events.length > 0 && (
         <table className="events">
           <thead>

@@ -238,6 +238,7 @@ impl Followed {
             self.sift(side, if side == far_side(self.flow.direction) { sifting } else { &plain })
         };
         let sides = [(Side::Inputs, sift(Side::Inputs)?), (Side::Outputs, sift(Side::Outputs)?)];
+        let unknown_peers = sides.iter().map(|(_, (totals, _))| totals.unknown_peers).sum();
         output::buffered(|out| {
             write!(out, "{}", found::left_open(&head))?;
             for (side, (totals, parts)) in sides {
@@ -245,6 +246,7 @@ impl Followed {
             }
             Ok(writeln!(out, "}}")?)
         })?;
+        found::check_peers_known(unknown_peers)?;
         self.check_complete()
     }
 

@@ -9,7 +9,7 @@ use contrail_client::Client;
 use contrail_engine::Trust;
 use contrail_query::{Range, Selector, Term};
 use contrail_recording::{Hit, Recording, Side};
-use contrail_views::EventFilter;
+use contrail_views::{EventFilter, Fit};
 
 /// Where a recording is kept.
 pub(crate) enum Home {
@@ -17,7 +17,7 @@ pub(crate) enum Home {
     Cluster(Client),
 }
 
-pub(crate) type Hits = Box<dyn Iterator<Item = anyhow::Result<Hit>>>;
+pub(crate) type Hits = Box<dyn Iterator<Item = anyhow::Result<(Hit, Fit)>>>;
 
 impl Home {
     /// In order. `request` must ask a node for what `wanted` does.

@@ -52,13 +52,27 @@ pub(crate) fn print_json(
     sides: impl IntoIterator<Item = Found>,
     style: &Style,
 ) -> anyhow::Result<()> {
+    let mut unknown_peers = 0;
     output::buffered(|out| {
         write!(out, "{}", left_open(&head))?;
         for found in sides {
+            unknown_peers += found.involved.unknown_peers;
             write_side(out, found.side, &totals(&found.involved), vec![found], style)?;
         }
         Ok(writeln!(out, "}}")?)
-    })
+    })?;
+    check_peers_known(unknown_peers)
+}
+
+/// Fails if `--peer` has passed over any events whose peers are not known.
+pub(crate) fn check_peers_known(unknown_peers: u64) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        unknown_peers == 0,
+        "the result is incomplete, since the peer of {} has expired with the opening of a connection; \
+         ask without --peer to see them",
+        counted(unknown_peers, "further event")
+    );
+    Ok(())
 }
 
 /// Adds the key of one side to an open JSON object. Its events may be in several recordings.
@@ -91,7 +105,7 @@ pub(crate) fn totals(involved: &Involved) -> Value {
     json!({
         "events": events, "bytes": bytes, "channels": channels,
         "first_time": first_time, "last_time": last_time,
-        "nearly_all": nearly_all, "matching": matching,
+        "nearly_all": nearly_all, "matching": matching, "unknown_peers": involved.unknown_peers,
         "groups": Vec::from_iter(groups.iter().map(group)),
     })
 }
@@ -104,7 +118,7 @@ pub(crate) fn print_matching(
     parts: Vec<Found>,
     style: &Style,
 ) -> anyhow::Result<()> {
-    let Sifting { filter, grouping, within, .. } = sifting;
+    let Sifting { filter, within, .. } = sifting;
     let matching = HumanCount(totals.matching);
     match (&filter.needle, filter.peers.is_some() || within.is_some()) {
         (needle, false) if needle.is_everywhere() => {}
@@ -113,11 +127,21 @@ pub(crate) fn print_matching(
         }
         _ => output::line(format!("{matching} of them fit."))?,
     }
-    if totals.matching == 0 {
-        return Ok(());
+    if totals.matching > 0 {
+        output::line("")?;
+        print_listed(side, totals, sifting, parts, style)?;
     }
-    output::line("")?;
-    match grouping.is_some() && within.is_none() {
+    check_peers_known(totals.unknown_peers)
+}
+
+fn print_listed(
+    side: Side,
+    totals: &Involved,
+    sifting: &Sifting,
+    parts: Vec<Found>,
+    style: &Style,
+) -> anyhow::Result<()> {
+    match sifting.grouping.is_some() && sifting.within.is_none() {
         true => print_groups(side, totals)?,
         false => print_each(parts, style, Reach::VIEW, |listed| listed.text(style))?,
     }

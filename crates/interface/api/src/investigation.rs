@@ -273,6 +273,9 @@ pub struct AnswerEvents {
     pub skipped: Big,
     /// The next 50 of those.
     pub listed: Vec<Excerpt>,
+    /// How many further events may fit the `peer`, but have lost theirs, since the openings of their connections have expired.
+    #[serde(default)]
+    pub unknown_peers: Big,
     /// All their groups, the largest first. After 10,000 groups, the rest make one, named `(others)`.
     pub groups: Vec<EventGroup>,
     /// The answer is unfinished or too large, so only its beginning was looked at.

@@ -114,6 +114,9 @@ pub struct EventPage {
     #[serde(default)]
     #[schema(required = true)]
     pub earlier_parts: Vec<Excerpt>,
+    /// How many further events may fit the `peer`, but have lost theirs, since the openings of their connections have expired.
+    #[serde(default)]
+    pub unknown_peers: Big,
     /// The instruction from which to search on.
     pub next: Option<Big>,
 }
@@ -149,6 +152,9 @@ pub struct ManyEventsPage {
     pub recording: Option<RecordingName>,
     pub events: Vec<Excerpt>,
     pub earlier_parts: Vec<Excerpt>,
+    /// How many further events may fit the `peer`, but have lost theirs, since the openings of their connections have expired.
+    #[serde(default)]
+    pub unknown_peers: Big,
     /// Why the rest of this recording cannot be searched.
     pub failure: Option<ApiError>,
     /// What this recording lacks of the wanted time, up to when the search began.

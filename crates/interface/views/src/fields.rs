@@ -17,11 +17,12 @@ use std::time::Instant;
 
 use contrail_machine::{Channel, Event, EventNumber, InstructionCount};
 use contrail_query::{Range, Selector, Term};
-use contrail_recording::{ARGUMENTS_CHANNEL, Error, Expression, Legend, Recording, Side};
+use contrail_recording::{Error, Expression, Legend, Recording, Side};
 
 pub use self::framed::Framing;
 use self::values::{Alternatives, Values};
 pub use self::values::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES};
+use crate::peers::is_on_a_connection;
 use crate::sieve::Tally;
 use crate::{Marked, Sifting, VIEW_BYTES_MAX};
 
@@ -148,9 +149,7 @@ impl ChannelKind {
             let kind = ChannelKind { is_connection: true, requests, lacks_start: false };
             return Ok((kind, connection.opening.time.0));
         }
-        // The first three channels are the standard streams.
-        let is_connection =
-            (3..ARGUMENTS_CHANNEL.0).contains(&event.channel.0) && legend.speaks_protocol()?;
+        let is_connection = is_on_a_connection(legend, event)?;
         let requests = (!is_connection).then_some(Side::Inputs);
         let start = recording.start();
         Ok((

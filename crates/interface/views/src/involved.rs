@@ -15,7 +15,7 @@ use crate::ends::RunWalk;
 use crate::fields::{Fields, Framing};
 use crate::requests::last_before;
 use crate::sieve::{Groups, Sieve};
-use crate::{EVENTS_PER_CLOCK_READING, Ends, EventFilter, Obstacle, Stop, excerpt};
+use crate::{EVENTS_PER_CLOCK_READING, Ends, EventFilter, Fit, Obstacle, Stop, excerpt};
 
 /// An answer is said to hold nearly every event if it has this share of at least so many.
 const NEARLY_ALL_PERCENT: u64 = 80;
@@ -59,7 +59,9 @@ pub struct Involved {
     pub matching: u64,
     /// How many of them come no later than [`Sifting::after`].
     pub skipped: u64,
-    /// The first batch of the others, or a later one after [`Involved::list_more`].
+    /// How many are left out of `matching` only because their peers are not known.
+    pub unknown_peers: u64,
+    /// The first batch of the matching events that are not skipped, or a later one after [`Involved::list_more`].
     pub listed: Vec<Marked>,
     /// The largest first. With a field, an event may be counted in several.
     pub groups: Vec<EventGroup>,
@@ -169,6 +171,7 @@ impl Ends {
             },
             skipped: Big(involved.skipped),
             matching: Big(involved.matching),
+            unknown_peers: Big(involved.unknown_peers),
             listed: involved.excerpts(recording, side, sifting)?,
             groups: involved.groups,
             cut_short: involved.cut_short || stop != Stop::End,
@@ -210,6 +213,7 @@ impl Involved {
         self.channels += other.channels;
         self.matching += other.matching;
         self.skipped += other.skipped;
+        self.unknown_peers += other.unknown_peers;
         self.cut_short |= other.cut_short;
         let spans = self.times.into_iter().chain(other.times);
         self.times = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
@@ -291,7 +295,9 @@ impl Involved {
             involved.bytes += marked.bytes();
             involved.times = Some((involved.times.map_or(time, |(first, _)| first), time));
 
-            if !sieve.passes(&event)?
+            let fit = sieve.fit(&event)?;
+            involved.unknown_peers += u64::from(fit == Fit::UnknownPeer);
+            if fit != Fit::Yes
                 || fields.as_mut().is_some_and(|it| !it.count(&event, sifting.within.as_deref()))
                 || sieve.group_of(&event)?.is_some_and(|name| !groups.add(name, &event, sifting))
             {

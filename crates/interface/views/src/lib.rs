@@ -33,7 +33,7 @@ pub use fields::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, Framing};
 pub use involved::{Involved, Marked, Sifting};
 pub use obstacle::{Obstacle, obstacle_to};
 pub use page::PageReader;
-pub use peers::{EventFilter, Hits};
+pub use peers::{EventFilter, Fit, Hits};
 pub use picture::PictureReader;
 pub use requests::{LastInput, Reach, Request, describe_reply, last_inputs, request_of};
 pub use search::{Search, search};

@@ -2,7 +2,7 @@
 
 use contrail_machine::Event;
 use contrail_query::{Peers, Selector};
-use contrail_recording::{Error, Hit, Legend, Needle, Recording, Side};
+use contrail_recording::{ARGUMENTS_CHANNEL, Error, Hit, Legend, Needle, Recording, Side};
 
 /// What an event must hold, and whom it must have come from or gone to.
 #[derive(Clone, Debug, Default)]
@@ -11,16 +11,38 @@ pub struct EventFilter {
     pub peers: Option<Peers>,
 }
 
-pub type Hits = Box<dyn Iterator<Item = Result<Hit, Error>> + Send>;
+/// Whether an event fits a filter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fit {
+    Yes,
+    No,
+    /// It fits but for its peer, which is not known, since the opening of its connection has expired.
+    UnknownPeer,
+}
+
+/// None of them has [`Fit::No`].
+pub type Hits = Box<dyn Iterator<Item = Result<(Hit, Fit), Error>> + Send>;
 
 /// Whether the event is on a connection with one of the `peers`.
-pub(crate) fn is_with(
+pub(crate) fn fit(
     peers: Peers,
+    recording: &Recording,
     legend: &mut Legend,
     side: Side,
     event: &Event,
-) -> Result<bool, Error> {
-    Ok(legend.connection(side, event)?.is_some_and(|connection| peers.contains(connection.peer)))
+) -> Result<Fit, Error> {
+    let Some(connection) = legend.connection(side, event)? else {
+        let has_expired = recording.start().inputs > 0 && is_on_a_connection(legend, event)?;
+        return Ok(if has_expired { Fit::UnknownPeer } else { Fit::No });
+    };
+    Ok(if peers.contains(connection.peer) { Fit::Yes } else { Fit::No })
+}
+
+/// This does not need the connection's opening.
+pub(crate) fn is_on_a_connection(legend: &mut Legend, event: &Event) -> Result<bool, Error> {
+    const STANDARD_STREAMS: u32 = 3;
+    Ok((STANDARD_STREAMS..ARGUMENTS_CHANNEL.0).contains(&event.channel.0)
+        && legend.speaks_protocol()?)
 }
 
 impl EventFilter {
@@ -28,14 +50,16 @@ impl EventFilter {
         self.needle.is_everywhere() && self.peers.is_none()
     }
 
-    /// The selected events that fit, in order.
+    /// The selected events that fit or may fit, in order.
     pub fn find(&self, recording: &Recording, side: Side, selector: &Selector) -> Hits {
         let hits = recording.find(side, selector, &self.needle);
-        let Some(peers) = self.peers else { return hits };
-        let mut legend = Legend::new(recording);
+        let (peers, recording, mut legend) =
+            (self.peers, recording.clone(), Legend::new(recording));
         let mut if_included = move |hit: Result<Hit, Error>| {
             let hit = hit?;
-            Ok(is_with(peers, &mut legend, side, &hit.event)?.then_some(hit))
+            let fit = peers
+                .map_or(Ok(Fit::Yes), |it| fit(it, &recording, &mut legend, side, &hit.event))?;
+            Ok((fit != Fit::No).then_some((hit, fit)))
         };
         Box::new(hits.filter_map(move |hit| if_included(hit).transpose()))
     }

@@ -10,10 +10,12 @@ use contrail_query::{Range, RunSet, Selector, Term};
 use contrail_recording::{Error, EventBytes, Hit, Needle, Outline, Recording, Side, occurrences};
 use memchr::memmem;
 
-use crate::EventFilter;
 use crate::excerpt::{self, ExcerptReader};
+use crate::{EventFilter, Fit, Hits};
 
 const EVENTS_PER_PAGE: usize = 100;
+/// A page also ends once it has passed over this many events of unknown peers.
+const UNKNOWN_PEERS_PER_PAGE: usize = 1 << 20;
 /// How much of each side's log one page searches, give or take a block of the index. The first is
 /// short, so that early matches come at once. Each begins with some round trips to the store, so
 /// the others are long, but not for an expression, which may be a thousand times slower than a text.
@@ -39,14 +41,31 @@ pub fn search(recording: &Recording, search: &Search) -> Result<EventPage, Error
 fn search_within(recording: &Recording, search: &Search, bytes: u64) -> Result<EventPage, Error> {
     let horizons = search.sides.iter().filter_map(|&side| search.horizon(recording, side, bytes));
     let mut next = horizons.min();
-    let mut found = Vec::new();
+    let (mut found, mut unknown_peers) = (Vec::new(), Vec::new());
     for &side in &search.sides {
-        found.extend(search.find(recording, side, next)?.into_iter().map(|event| (side, event)));
+        let (earlier_hits, earlier_unknown) = (found.len(), unknown_peers.len());
+        for hit in search.find(recording, side, next)? {
+            let (hit, fit) = hit?;
+            let is_full = match fit {
+                Fit::Yes => found.len() - earlier_hits == EVENTS_PER_PAGE,
+                _ => unknown_peers.len() - earlier_unknown == UNKNOWN_PEERS_PER_PAGE,
+            };
+            match fit {
+                _ if is_full => {
+                    next = Some(hit.event.instruction.0);
+                    break;
+                }
+                Fit::Yes => found.push((side, hit)),
+                _ => unknown_peers.push(hit.event.instruction.0),
+            }
+        }
+        found.retain(|(_, hit)| next.is_none_or(|next| hit.event.instruction.0 < next));
         found.sort_by_key(|(_, hit)| hit.event.instruction);
         // The other side need not be searched beyond a page that is full already.
         next = found.get(EVENTS_PER_PAGE).map(|(_, hit)| hit.event.instruction.0).or(next);
         found.truncate(EVENTS_PER_PAGE);
     }
+    unknown_peers.retain(|&instruction| next.is_none_or(|next| instruction < next));
     let ends = Vec::from_iter(found.iter().map(|(_, hit)| Big(hit.event.instruction.0)));
     let mut listed = BTreeMap::new();
     for (side, Hit { event, split }) in found {
@@ -67,6 +86,7 @@ fn search_within(recording: &Recording, search: &Search, bytes: u64) -> Result<E
     Ok(EventPage {
         kept_from: KeptFrom::of(recording.start()),
         unsaved_after: None,
+        unknown_peers: Big(unknown_peers.len() as u64),
         events,
         earlier_parts,
         next: next.map(Big),
@@ -91,26 +111,26 @@ impl Search {
         })
     }
 
-    /// The first events before the instruction `end`: one more than fit a page, if there are any.
-    fn find(&self, recording: &Recording, side: Side, end: Option<u64>) -> Result<Vec<Hit>, Error> {
+    /// The events before the instruction `end` that fit or may fit.
+    fn find(&self, recording: &Recording, side: Side, end: Option<u64>) -> Result<Hits, Error> {
         let end = end.unwrap_or(u64::MAX);
         let blocks = self.blocks(recording, side).filter(|block| block.instructions.first < end);
         let numbers = blocks.map(|block| block.numbers);
         let Some(events) = numbers.reduce(|all, next| Range { last: next.last, ..all }) else {
-            return Ok(Vec::new());
+            return Ok(Box::new(std::iter::empty()));
         };
         let mut index = recording.events(side, &only(Term { events, ..Term::EVERYTHING }));
         let is_due = |event: &Event| event.instruction.0 >= self.start;
         let Some(first) = index.find(|event| event.as_ref().map_or(true, is_due)) else {
-            return Ok(Vec::new());
+            return Ok(Box::new(std::iter::empty()));
         };
         let events = Range { first: first?.number.0, ..events };
         let selector =
             only(Term { events, time: self.times, channels: self.channels, bytes: Range::ALL });
-        (self.filter.find(recording, side, &selector))
-            .take_while(|hit| hit.as_ref().map_or(true, |hit| hit.event.instruction.0 < end))
-            .take(EVENTS_PER_PAGE + 1)
-            .collect()
+        let is_before_end = move |hit: &Result<(Hit, Fit), Error>| {
+            hit.as_ref().map_or(true, |(hit, _)| hit.event.instruction.0 < end)
+        };
+        Ok(Box::new(self.filter.find(recording, side, &selector).take_while(is_before_end)))
     }
 
     /// `parts` are what the event holds of texts that span several events.

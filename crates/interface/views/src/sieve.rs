@@ -8,7 +8,7 @@ use contrail_machine::{CLOCK_CHANNEL, Event, RANDOM_CHANNEL};
 use contrail_query::Range;
 use contrail_recording::{Connection, Error, EventBytes, Legend, Recording, Side};
 
-use crate::Sifting;
+use crate::{Fit, Sifting};
 
 /// The name under which the events of any further group are counted together.
 pub const OTHER_GROUPS: &str = "(others)";
@@ -18,6 +18,7 @@ const WORD_LETTERS_MAX: usize = 24;
 
 /// Judges the events of one side, which must come in order.
 pub(crate) struct Sieve<'a> {
+    recording: Recording,
     side: Side,
     sifting: &'a Sifting,
     /// The numbers of the events that hold a part of the text.
@@ -49,19 +50,26 @@ impl<'a> Sieve<'a> {
         with_a_part: &'a [Range],
     ) -> Sieve<'a> {
         let (bytes, legend) = (recording.event_bytes(side), Legend::new(recording));
-        Sieve { side, sifting, with_a_part, bytes, legend }
+        Sieve { recording: recording.clone(), side, sifting, with_a_part, bytes, legend }
+    }
+
+    pub(crate) fn fit(&mut self, event: &Event) -> Result<Fit, Error> {
+        let filter = &self.sifting.filter;
+        let fit = match &filter.peers {
+            Some(peers) => {
+                crate::peers::fit(*peers, &self.recording, &mut self.legend, self.side, event)?
+            }
+            None => Fit::Yes,
+        };
+        let stands = fit == Fit::No
+            || filter.needle.is_everywhere()
+            || Range::only(event.number.0).clip(self.with_a_part).next().is_some()
+            || filter.needle.is_in(self.bytes.of(event)?);
+        Ok(if stands { fit } else { Fit::No })
     }
 
     pub(crate) fn passes(&mut self, event: &Event) -> Result<bool, Error> {
-        let filter = &self.sifting.filter;
-        if let Some(peers) = &filter.peers
-            && !crate::peers::is_with(*peers, &mut self.legend, self.side, event)?
-        {
-            return Ok(false);
-        }
-        Ok(filter.needle.is_everywhere()
-            || Range::only(event.number.0).clip(self.with_a_part).next().is_some()
-            || filter.needle.is_in(self.bytes.of(event)?))
+        Ok(self.fit(event)? == Fit::Yes)
     }
 
     /// `None` if the events are not grouped, or are grouped by a field.

@@ -7,13 +7,14 @@ use contrail_api::{EventSearch, Gaps, KeptFrom, RecordingFilter, unix_nanosecond
 use contrail_machine::Event;
 use contrail_query::{Range, RunSet, Term};
 use contrail_recording::{Ending, EventBytes, Hit, Legend, Needle, Outline, Recording, Side};
-use contrail_views::EventFilter;
+use contrail_views::{EventFilter, Fit};
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::{
     exit::{ClosedPipe, bad_input},
     finding::{Hits, Home},
+    found::check_peers_known,
     listing::{Entry, Filter, Search, Style},
     many::{Labels, Run},
     output, progress,
@@ -82,6 +83,8 @@ struct Printer {
     listed: usize,
     /// An event was found beyond the limit.
     more: bool,
+    /// How many were passed over since their peers have expired.
+    unknown_peers: u64,
 }
 
 /// What became of one of many recordings.
@@ -97,6 +100,7 @@ struct Searched {
     kept_from: Option<KeptFrom>,
     #[serde(flatten)]
     gaps: Gaps,
+    unknown_peers: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -106,7 +110,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let both = (inputs.is_none() && outputs.is_none()).then_some(Range::ALL);
     let sides = [(Side::Inputs, inputs.or(both)), (Side::Outputs, outputs.or(both))];
     let wanted = Wanted { sides, search: search.filter()?, request: search.request(), filter };
-    let mut printer = Printer { style, listed: 0, more: false };
+    let mut printer = Printer { style, listed: 0, more: false, unknown_peers: 0 };
     let asked_at = unix_nanoseconds();
     let until = |now: u64, times: Range| Range { last: times.last.min(now), ..times };
     if target.is_pattern() {
@@ -136,7 +140,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(kept_from) = KeptFrom::of(recording.start()) {
         keys["kept_from"] = json!(kept_from);
     }
-    printer.end(&keys)
+    printer.end(&keys)?;
+    check_peers_known(printer.unknown_peers)
 }
 
 /// A recording that cannot be searched does not stop the others, but the command fails in the end.
@@ -150,6 +155,7 @@ async fn search_many(
     printer.begin()?;
     for run in runs {
         let mut outcome = Searched { name: run.name(), ..Searched::default() };
+        let earlier_unknown_peers = printer.unknown_peers;
         let mut search = async || {
             let (recording, span) = run.open(times.last).await?;
             outcome.gaps = span.gaps_in(times);
@@ -165,9 +171,13 @@ async fn search_many(
                 Err(error) => outcome.error = Some(format!("{error:#}")),
             }
         }
+        outcome.unknown_peers = printer.unknown_peers - earlier_unknown_peers;
         outcomes.push(outcome);
     }
-    let searched = outcomes.iter().filter(|it| it.searched && it.gaps.is_empty()).count();
+    let searched = outcomes
+        .iter()
+        .filter(|it| it.searched && it.gaps.is_empty() && it.unknown_peers == 0)
+        .count();
     let complete = searched == outcomes.len();
     printer.end(&json!({"complete": complete, "recordings": outcomes}))?;
     for Searched { name, gaps, kept_from, error, .. } in &outcomes {
@@ -180,6 +190,7 @@ async fn search_many(
     }
     say!("Searched {searched} of {} in full.", counted(outcomes.len() as u64, "recording"));
     ensure!(outcomes.iter().all(|it| it.error.is_none()), "some recordings could not be searched");
+    check_peers_known(printer.unknown_peers)?;
     Ok(())
 }
 
@@ -211,12 +222,16 @@ impl Printer {
         let mut legend = Legend::new(recording);
         let bar = progress::bar("searching", Some(recording.facts().instructions.0));
         loop {
-            let Some((queue, hit)) = earliest(&mut queues)? else {
+            let Some((queue, (hit, fit))) = earliest(&mut queues)? else {
                 let Some(window) = windows.next() else { return Ok(()) };
                 queues = queues_within(window);
                 continue;
             };
             bar.set_position(hit.event.instruction.0);
+            if fit == Fit::UnknownPeer {
+                self.unknown_peers += 1;
+                continue;
+            }
             self.more = self.listed == self.style.limit();
             if self.more {
                 return Ok(());
@@ -244,13 +259,15 @@ impl Printer {
     }
 
     /// The keys of `further` go at the end of the JSON object.
-    fn end(self, further: &Value) -> anyhow::Result<()> {
+    fn end(&self, further: &Value) -> anyhow::Result<()> {
         let keys = further.as_object().into_iter().flatten();
         let further_keys =
             String::from_iter(keys.map(|(key, value)| format!(", \"{key}\": {value}")));
-        let Printer { style, listed, more } = self;
+        let Printer { ref style, listed, more, unknown_peers } = *self;
         match (style.json, more, listed) {
-            (true, ..) => output::line(format!("\n], \"more\": {more}{further_keys}}}")),
+            (true, ..) => output::line(format!(
+                "\n], \"more\": {more}, \"unknown_peers\": {unknown_peers}{further_keys}}}"
+            )),
             (false, true, _) => output::line("... and more; --limit or --all lists them"),
             (false, false, 0) => output::line("No event fits."),
             (false, false, _) => Ok(()),
@@ -301,10 +318,11 @@ fn windows(blocks: &[Outline], time: Range) -> Vec<Range> {
 }
 
 /// Takes the event that happened first.
-fn earliest(queues: &mut [Queue]) -> anyhow::Result<Option<(&mut Queue, Hit)>> {
+fn earliest(queues: &mut [Queue]) -> anyhow::Result<Option<(&mut Queue, (Hit, Fit))>> {
     // An error has no instruction, and so comes before any event.
-    let instruction =
-        |head: &anyhow::Result<Hit>| head.as_ref().ok().map(|hit| hit.event.instruction);
+    let instruction = |head: &anyhow::Result<(Hit, Fit)>| {
+        head.as_ref().ok().map(|(hit, _)| hit.event.instruction)
+    };
     let heads =
         queues.iter_mut().filter_map(|queue| Some((instruction(queue.events.peek()?), queue)));
     let Some((_, queue)) = heads.min_by_key(|&(instruction, _)| instruction) else {

@@ -1,6 +1,15 @@
 //! Who was affected: events by their peers, by regular expressions, and by a field of theirs.
 
+use std::ops::ControlFlow;
+
+use contrail_machine::InstructionCount;
+use contrail_query::Range;
+use contrail_recording::{
+    Needle, Options, Recording, RetentionOrder, Saving, Side, TrafficReader, create_folder,
+    record_and_save,
+};
 use contrail_testkit::{Mixing, Route, Socket, System};
+use contrail_views::EventFilter;
 use serde_json::Value;
 
 use crate::harness::Folder;
@@ -155,4 +164,74 @@ fn a_peer_is_found_however_long_ago_its_connection_was_opened() {
     chatter(&mut system, 1200);
     quote(&mut system, feed, patient);
     assert_eq!(groups(&recorded(&system), "--group peer"), ["1 (no known peer)", "1 192.0.2.1"]);
+}
+
+/// Ann's connection was opened in the part of the run that has expired, and Bob's later.
+fn shop_with_an_expired_start() -> Folder {
+    let mut system = System::with_services(1);
+    let ann = system.accept(0, "192.0.2.1:4000");
+    system.receive(ann, b"Customer: ann\n", TO_LOG);
+    (0..500).for_each(|_| system.receive(ann, b".", TO_LOG));
+    let [feed, bob] = ["198.51.100.7:5000", "192.0.2.2:4000"].map(|peer| system.accept(0, peer));
+    system.receive(bob, b"Customer: bob\n", TO_LOG);
+    [ann, bob].into_iter().for_each(|client| quote(&mut system, feed, client));
+
+    let (folder, guest) = (Folder::new(), system.guests().remove(0));
+    let (saving, saved) = (Saving::continuous(Box::new(|_| {})), InstructionCount(u64::MAX));
+    let (keep_from, key_period) = (InstructionCount(3000), Default::default());
+    saving.retention.set(Some(RetentionOrder { keep_from, saved, key_period }));
+    let (store, options) =
+        (create_folder(&folder.path("rec")).unwrap(), Options::checkpoint_every(500));
+    let traffic = &mut TrafficReader::new(&guest.traffic[..]).unwrap();
+    let carry_on = &mut |_| ControlFlow::Continue(());
+    record_and_save(store, &guest.elf, traffic, &options, carry_on, saving).unwrap();
+    folder
+}
+
+#[test]
+fn a_search_by_peer_counts_the_events_whose_peers_have_expired() {
+    let folder = shop_with_an_expired_start();
+    let incomplete = |command: &str| {
+        let command = format!("{command} --peer 192.0.2.0/24");
+        let printed = folder.fails(&command, 1, &["incomplete", "the peer of 1 further event"]);
+        serde_json::from_str::<Value>(&printed).unwrap_or_default()
+    };
+    for recordings in ["rec", "'re*'"] {
+        let found = incomplete(&format!("contrail events {recordings} --contains 9999 --json"));
+        assert_eq!(
+            (found["events"].as_array().unwrap().len(), &found["unknown_peers"]),
+            (1, &1.into())
+        );
+    }
+    let outputs = incomplete(POISONED)["outputs"].take();
+    assert_eq!([&outputs["matching"], &outputs["unknown_peers"]], [1, 1]);
+    incomplete("contrail sinks rec --input 0- --text 9999");
+    folder.ok("contrail events rec --contains bob --peer 192.0.2.0/24");
+
+    let search = contrail_views::Search {
+        sides: vec![Side::Inputs, Side::Outputs],
+        times: Range::ALL,
+        channels: Range::ALL,
+        filter: EventFilter {
+            needle: Needle::Text("9999".into()),
+            peers: "192.0.2.0/24".parse().ok(),
+        },
+        start: 0,
+    };
+    let page =
+        contrail_views::search(&Recording::open_folder(&folder.path("rec")).unwrap(), &search)
+            .unwrap();
+    assert_eq!((page.events.len(), page.unknown_peers.0), (1, 1));
+}
+
+#[test]
+fn a_reply_on_a_connection_whose_start_has_expired_could_be_anybodys() {
+    let folder = shop_with_an_expired_start();
+    for framing in ["", "--framing lines"] {
+        let field = format!(r"--field 'Customer: (\w+)' {framing}");
+        assert!(groups(&folder, &field).contains(&"1 bob".into()));
+        // The first group is the log's.
+        let within = groups(&folder, &format!("{field} --within ann"));
+        assert_eq!(within, ["2 bob or (expired)", "1 (expired)"]);
+    }
 }

@@ -149,6 +149,7 @@ impl FlowReader<'_> {
                 backward: false,
                 unselected: None,
                 matching: Big(totals.matching),
+                unknown_peers: Big(totals.unknown_peers),
                 skipped: Big(totals.skipped),
                 listed,
                 groups: totals.groups,

@@ -95,7 +95,8 @@ async fn search_many_recordings(
         service.authorize(&token, subject).await?;
         views::search_one_recording(&*service, Caller(token.clone()), &claim.id, search).await
     };
-    let (EventPage { events, earlier_parts, next, .. }, failure) = match search.await {
+    let (EventPage { events, earlier_parts, unknown_peers, next, .. }, failure) = match search.await
+    {
         Ok(Json(page)) => (page, None),
         Err(error) if is_of_one_recording(&error) => (EventPage::default(), Some(error)),
         Err(error) => return Err(error),
@@ -104,6 +105,7 @@ async fn search_many_recordings(
     Ok(Json(ManyEventsPage {
         events: named(events),
         earlier_parts: named(earlier_parts),
+        unknown_peers,
         failure,
         next: next.map(|instruction| cursor(run, instruction.0)).or(last_page.next),
         ..last_page

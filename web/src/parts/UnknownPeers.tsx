@@ -1,0 +1,13 @@
+import { counted } from "../words";
+
+/** Says how many events a search by peer could not judge, on all of its pages together. */
+export function UnknownPeers({ pages = [] }: { pages?: { unknown_peers?: string }[] }) {
+  const count = pages.reduce((sum, page) => sum + Number(page.unknown_peers ?? 0), 0);
+  if (!count) return null;
+  return (
+    <p role="note">
+      <strong>This is incomplete.</strong> The peer of {counted(count, "further event")} has expired
+      with the opening of a connection. Search without a peer to see them.
+    </p>
+  );
+}
