@@ -88,6 +88,7 @@ The problems that they describe are still real.
 - [The rejoin guard](rejoin-guard.md), and [the guard on a starved machine](starved-guard.md)
 - [A store of many hosts that start at once, or starve](crowded-store.md)
 - [Upgrades, pools, and Ceph without its manager](deploying.md)
+- [Programs of earlier releases](programs-of-earlier-releases.md)
 - [Kubernetes, Ray or Slurm](elastic-pools.md)
 - [A company's own etcd and S3](own-services.md)
 

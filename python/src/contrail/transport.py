@@ -17,6 +17,7 @@ from typing import Any
 
 import httpx
 
+USER_AGENT = "contrail-python"
 CONNECT_SECONDS = 3.0
 READ_SECONDS = 60.0
 STREAM_SILENCE_SECONDS = 10.0
@@ -93,7 +94,7 @@ class Transport:
         self._itinerary = _Itinerary()
         self._patience = patience
         self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"},
+            headers={"Authorization": f"Bearer {token}", "User-Agent": USER_AGENT},
             verify=ssl.create_default_context(cadata=ca_certificate),
             # A proxy would see the token of a plain request, and cannot reach `contrail ui`.
             trust_env=all(node.lower().startswith("https://") for node in self._nodes),

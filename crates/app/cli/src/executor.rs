@@ -3,9 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::LazyLock;
 
 use anyhow::bail;
@@ -32,9 +30,7 @@ pub(crate) fn serve_if_asked() -> bool {
     let is_asked = arguments.next().is_some_and(|argument| argument == ARGUMENT);
     if is_asked {
         let is_same = arguments.next().is_some_and(|edition| edition == EDITION);
-        if !is_same {
-            become_previous_release();
-        }
+        assert!(is_same, "the program has been replaced by another edition, so restart the node");
         if arguments.next().is_some_and(|argument| argument == INTERPRET) {
             contrail_engine::turn_native_code_off();
         }
@@ -46,16 +42,6 @@ pub(crate) fn serve_if_asked() -> bool {
     LazyLock::force(&BUNDLED_PROGRAM);
     LazyLock::force(&START_SCRIPT);
     is_asked
-}
-
-/// Nodes up to 0.2.0 start their executors by name. `deploy/debian/preinst` keeps their bundle for that.
-fn become_previous_release() -> ! {
-    if let Some(mut previous) = bundle().map(OsString::from) {
-        previous.push("-previous/bin/contrail");
-        // It returns only if there is no such bundle.
-        _ = Command::new(previous).args(std::env::args_os().skip(1)).exec();
-    }
-    panic!("the program has been replaced by another edition, so restart the node");
 }
 
 /// Fails if this machine cannot confine an executor.

@@ -55,14 +55,9 @@ fn a_bundled_program_starts_executors_after_an_upgrade_has_replaced_it() {
 }
 
 #[test]
-fn an_executor_of_another_edition_is_left_to_the_previous_bundle() {
-    let folder = tempfile::tempdir().unwrap();
-    let previous = folder.path().join("contrail-previous/bin");
-    std::fs::create_dir_all(&previous).unwrap();
-    std::os::unix::fs::symlink("/bin/echo", previous.join("contrail")).unwrap();
-    let output = Command::new(env!("CARGO_BIN_EXE_contrail"))
-        .args(["--as-executor", "older"])
-        .env("CONTRAIL_BUNDLE", folder.path().join("contrail"))
-        .output();
-    assert_eq!(output.unwrap().stdout, b"--as-executor older\n");
+fn an_executor_of_another_edition_refuses_to_serve() {
+    let mut executor = Command::new(env!("CARGO_BIN_EXE_contrail"));
+    let output = executor.args(["--as-executor", "older"]).output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains("another edition"), "{complaint}");
 }

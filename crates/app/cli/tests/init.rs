@@ -140,26 +140,6 @@ fn a_limit_that_would_delete_everything_is_refused() {
 }
 
 #[test]
-fn a_host_config_has_no_unasked_key_that_the_first_release_refuses() {
-    let known = "cores_per_query answer_size answer_room_per_user queries_per_user \
-        share_per_user_percent query_retention_seconds queries_kept large_queries_per_user \
-        recordings_per_user recordings_per_cluster lengths_per_user client_timeout_seconds \
-        stall_timeout_seconds abandoned_upload_seconds link_after_queries link_on_upload generation \
-        issuer client_id scope user_claim groups_claim session_seconds";
-    let scratch = Scratch::new();
-    let sign_on = "[access.sign_on]\nissuer = 'https://id.example.com'\nclient_id = 'contrail'";
-    scratch.write("plan.toml", &format!("{EXAMPLE}\n{sign_on}\n"));
-    scratch.must("init plan.toml");
-    let config = scratch.read("cluster/hosts/alpha/cluster.toml");
-    for table in ["[limits]\n", "[access.sign_on]\n"] {
-        let lines = config.split_once(table).unwrap().1.lines();
-        for (key, _) in lines.map_while(|line| line.split_once(" = ")) {
-            assert!(known.split(' ').any(|it| it == key), "{key}");
-        }
-    }
-}
-
-#[test]
 fn a_pool_in_a_network_needs_no_alias_beside_named_nodes() {
     let scratch = Scratch::new();
     let plan = "etcd.endpoints = ['https://etcd.example.com']

@@ -113,6 +113,7 @@ fn pool(settings: &ClientSettings, ping_timeout: Duration) -> Result<reqwest::Cl
         )
         .https_only(true)
         .no_proxy()
+        .user_agent(concat!("contrail/", env!("CARGO_PKG_VERSION")))
         .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
         .connect_timeout(CONNECT_TIMEOUT)
         .http2_prior_knowledge()

@@ -14,6 +14,7 @@ mod ledger;
 mod local_server;
 mod memory;
 mod metrics;
+mod outdated_nodes;
 mod pace;
 mod queries;
 mod quota;
@@ -104,6 +105,11 @@ pub async fn run(
     let peer_listener = listen(settings.peer.listen).await?;
     let node = Arc::new(Node::start(&settings, &credentials, launcher, &leave).await?);
     let Node { dialer, engine, etcd, health, queries, roster, .. } = &*node;
+    let is_checked = tokio::select! {
+        outcome = outdated_nodes::require_none_at_start(roster) => outcome?,
+        () = node.watchdog.feed() => unreachable!("it never returns"),
+        () = leave.cancelled() => return Ok(()),
+    };
     let peers = contrail_peers::serve(peer_listener, &credentials, dialer.clone(), queries.clone());
     let (router, client_timeout) = (http::router(node.clone()), node.quotas.client_timeout);
     // A task of its own, since it can keep a core busy.
@@ -114,6 +120,7 @@ pub async fn run(
     tokio::select! {
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
         () = node.watchdog.feed() => {}
+        Err(refusal) = outdated_nodes::require_none(roster), if !is_checked => return Err(refusal),
         () = node.audit.run(roster) => {}
         () = node.audit.keep_settling(etcd, &node.storage.catalog) => {}
         () = node.storage.catalog.clone().keep_clean(settings.limits.clone()) => {}

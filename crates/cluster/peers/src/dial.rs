@@ -9,14 +9,15 @@ use contrail_api::{EpochList, NodeLoad, Note, Progress};
 use contrail_etcd::Credentials;
 use moka::sync::Cache;
 use tokio::time::timeout;
+use tonic::metadata::MetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Request, Status, Streaming};
 
 use crate::pieces::PieceReader;
 use crate::wire::peer_client::PeerClient;
 use crate::{
-    ADDRESS, CONNECTION_WINDOW_BYTES, EDITION, Error, FROM, Member, Peer, PeerId, Piece, Roster,
-    STREAM_WINDOW_BYTES, TO, wire,
+    ADDRESS, CONNECTION_WINDOW_BYTES, EDITION, Error, FROM, Member, Peer, PeerId, Piece, RELEASE,
+    Roster, STREAM_WINDOW_BYTES, TO, VERSION, wire,
 };
 
 /// Shorter than TCP's second retry, so a healed partition is not waited out.
@@ -69,7 +70,7 @@ impl Dialer {
         query: String,
         after: Option<u64>,
     ) -> Result<Following, Error> {
-        let request = addressed(peer, wire::FollowRequest { query, after, takes_sets: true });
+        let request = addressed(peer, wire::FollowRequest { query, after });
         let response = self.reader(peer).await?.follow(request).await;
         let pieces = response.map_err(|status| self.failed(peer, status))?.into_inner();
         Ok(Following { pieces, reader: PieceReader::default(), is_degraded: false })
@@ -236,5 +237,6 @@ impl Following {
 fn addressed<T>(peer: &Peer, message: T) -> Request<T> {
     let mut request = Request::new(message);
     request.metadata_mut().insert(TO, peer.id.0.into());
+    request.metadata_mut().insert(RELEASE, MetadataValue::from_static(VERSION));
     request
 }

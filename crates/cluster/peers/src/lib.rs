@@ -26,9 +26,16 @@ use serde::{Deserialize, Serialize};
 pub use crate::dial::{Dialer, Following};
 pub use crate::links::{Links, QUEUED_BYTES_MAX, Traffic};
 pub use crate::pieces::Piece;
-pub use crate::roster::{Member, MemberSize, Roster, Turnout};
+pub use crate::roster::{LEASE_LIFE, Member, MemberSize, Roster, Turnout};
 pub use crate::server::{Host, serve};
 
+/// What to tell an operator whose cluster has nodes from before and after release 0.4.0.
+pub const UPGRADE_ADVICE: &str = "Nodes of 0.3.0 and earlier cannot serve beside later ones: stop \
+    every node, upgrade them all, and then start them. Recorders keep their runs meanwhile.";
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// Nodes before 0.4.0 do not send this header.
+const RELEASE: &str = "contrail-release";
 const TO: &str = "contrail-to";
 const FROM: &str = "contrail-from";
 const ADDRESS: &str = "contrail-address";

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::{Peer, PeerId};
+use crate::{Peer, PeerId, VERSION};
 
 /// An unfit member has a key under this too, held by the same lease.
 const UNFIT_PREFIX: &str = "/contrail/unfit/";
@@ -34,7 +34,8 @@ const UNFIT_PREFIX: &str = "/contrail/unfit/";
 const RECORDS_PREFIX: &str = "/contrail/recent-members/";
 /// Time for a machine to boot. A record outlasts its node by at least three quarters of this.
 const RECORD_LIFE: Duration = Duration::from_secs(600);
-const LEASE_LIFE: Duration = Duration::from_secs(10);
+/// For how long a member stays on the list after its death.
+pub const LEASE_LIFE: Duration = Duration::from_secs(10);
 /// A node that etcd has not answered for this long is not ready.
 const READY_SILENCE_MAX: Duration = Duration::from_secs(6);
 /// The pause before a node tries again to join doubles, so that thousands cannot keep etcd down.
@@ -95,6 +96,15 @@ struct Place {
     among_all: usize,
     /// With the unfit members left out, unless this node is one. So however many are, few come first.
     for_duties: usize,
+}
+
+/// A member's entry in the list.
+#[derive(Serialize, Deserialize)]
+struct Listing {
+    #[serde(flatten)]
+    member: Member,
+    /// Nodes before 0.4.0 do not say.
+    release: Option<String>,
 }
 
 /// The latest process of one name.
@@ -320,7 +330,8 @@ impl Roster {
     async fn join(&self) -> Result<(Arc<Lease>, Lease), Error> {
         let Member { peer: me, view } = &self.me;
         let lease = Arc::new(Lease::hold(&self.etcd, LEASE_LIFE).await?);
-        let value = serde_json::to_vec(&self.me).expect("a member is JSON");
+        let listing = Listing { member: self.me.clone(), release: Some(VERSION.into()) };
+        let value = serde_json::to_vec(&listing).expect("a member is JSON");
         let put = TxnOp::put(key(me.id), value, lease.attach());
         let namesakes = get_prefix(format!("{MEMBERS_PREFIX}{:04x}", me.id.name_hash()));
         let record_lease = Lease::hold(&self.etcd, RECORD_LIFE).await?;
@@ -410,11 +421,11 @@ impl Roster {
         Ok(())
     }
 
-    /// Whether a node of another edition is among the members that have been read.
-    pub fn knows_other_editions(&self) -> bool {
-        let known = self.buckets.lock().unwrap();
-        let mut members = known.values().flat_map(|bucket| &bucket.members);
-        members.any(|member| member.view.edition != self.me.view.edition)
+    /// The names of the members that run release 0.3.0 or an earlier one. It reads the whole list.
+    pub async fn outdated_members(&self) -> Result<Vec<String>, Error> {
+        let entries = self.etcd.list(MEMBERS_PREFIX).await?;
+        let listings = entries.iter().flat_map(|it| serde_json::from_slice::<Listing>(it.value()));
+        Ok(listings.filter(|it| it.release.is_none()).map(|it| it.member.view.name).collect())
     }
 
     fn turnout(&self, buckets: &[u8]) -> Turnout {

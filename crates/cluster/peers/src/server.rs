@@ -14,11 +14,10 @@ use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::links::LINK_QUEUE_BYTES_MAX;
-use crate::pieces::as_text;
 use crate::wire::peer_server::PeerServer;
 use crate::{
-    ADDRESS, CONNECTION_WINDOW_BYTES, Dialer, EDITION, FROM, Peer, PeerId, Piece, Roster,
-    STREAM_WINDOW_BYTES, TO, wire,
+    ADDRESS, CONNECTION_WINDOW_BYTES, Dialer, EDITION, FROM, Peer, PeerId, Piece, RELEASE, Roster,
+    STREAM_WINDOW_BYTES, TO, UPGRADE_ADVICE, wire,
 };
 
 /// Frees what a vanished peer held.
@@ -57,7 +56,10 @@ pub async fn serve(
     let roster = dialer.roster.clone();
     let me = roster.me().peer.id;
     let meant_for_me = move |request: Request<()>| {
-        if peer_id(&request, TO)? == me {
+        if !request.metadata().contains_key(RELEASE) {
+            let reason = format!("the caller is of an earlier release. {UPGRADE_ADVICE}");
+            Err(Status::failed_precondition(reason))
+        } else if peer_id(&request, TO)? == me {
             Ok(request)
         } else {
             Err(Status::failed_precondition("another process has this address now"))
@@ -113,16 +115,14 @@ impl wire::peer_server::Peer for Service {
         &self,
         request: Request<wire::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
-        let wire::FollowRequest { query, after, takes_sets } = request.into_inner();
+        let wire::FollowRequest { query, after } = request.into_inner();
         let pieces = self.host.follow(&query, after).ok_or_else(not_here)?;
         let host = self.host.clone();
-        let contents =
-            if takes_sets { pieces.map(Into::into).boxed() } else { as_text(pieces, after) };
-        let mark = move |content| wire::Piece {
-            content: Some(content),
+        let mark = move |piece: Piece| wire::Piece {
+            content: Some(piece.into()),
             is_degraded: host.is_degraded(&query),
         };
-        Ok(Response::new(contents.map(mark).map(Ok).boxed()))
+        Ok(Response::new(pieces.map(mark).map(Ok).boxed()))
     }
 
     async fn inspect(

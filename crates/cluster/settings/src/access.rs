@@ -20,8 +20,7 @@ pub struct Access {
     pub sign_on: Option<SignOnSettings>,
 }
 
-/// An OpenID Connect provider, and the cluster's registration with it. Keys that release 0.1.0 lacks are
-/// not written at their defaults.
+/// An OpenID Connect provider, and the cluster's registration with it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignOnSettings {
@@ -38,7 +37,7 @@ pub struct SignOnSettings {
     #[serde(default = "default_scope")]
     pub scope: String,
     /// Adds the scope `offline_access`, which asks for a refresh token, if the provider offers it.
-    #[serde(default = "default_offline_access", skip_serializing_if = "is_default_offline_access")]
+    #[serde(default = "default_offline_access")]
     pub offline_access: bool,
     /// Added to the address at which a browser signs on.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -46,14 +45,14 @@ pub struct SignOnSettings {
     #[serde(default = "default_user_claim")]
     pub user_claim: String,
     /// The claim that tells accounts apart. It must never change, nor pass to another person.
-    #[serde(default = "default_subject_claim", skip_serializing_if = "is_default_subject_claim")]
+    #[serde(default = "default_subject_claim")]
     pub subject_claim: String,
     /// For a provider that never sends `email_verified`, and lets nobody choose their own address.
     // Without it nobody can sign on by address through such a provider. That is all it gains, and
     // nothing was measured. Off by default, since where people can choose their address it lets one
     // user become another (`journal/bugs/s11-unverified-address.md`). Turn it on only if both
     // conditions hold.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub trust_unverified_email: bool,
     #[serde(default = "default_groups_claim")]
     pub groups_claim: String,
@@ -70,45 +69,23 @@ pub struct SignOnSettings {
     #[serde(default = "default_session_seconds")]
     pub session_seconds: u64,
     /// A session works only if the provider has confirmed its user within this time,
-    #[serde(
-        default = "default_recheck_seconds",
-        skip_serializing_if = "is_default_recheck_seconds"
-    )]
+    #[serde(default = "default_recheck_seconds")]
     pub recheck_seconds: NonZeroU32,
     /// or within this much more while the provider does not answer.
-    #[serde(
-        default = "default_outage_grace_seconds",
-        skip_serializing_if = "is_default_outage_grace_seconds"
-    )]
+    #[serde(default = "default_outage_grace_seconds")]
     pub outage_grace_seconds: u64,
-}
-
-fn is_default_offline_access(value: &bool) -> bool {
-    *value == default_offline_access()
 }
 
 fn default_offline_access() -> bool {
     true
 }
 
-fn is_default_subject_claim(value: &str) -> bool {
-    value == default_subject_claim()
-}
-
 fn default_subject_claim() -> String {
     "sub".into()
 }
 
-fn is_default_recheck_seconds(value: &NonZeroU32) -> bool {
-    *value == default_recheck_seconds()
-}
-
 fn default_recheck_seconds() -> NonZeroU32 {
     const { NonZeroU32::new(300).unwrap() }
-}
-
-fn is_default_outage_grace_seconds(value: &u64) -> bool {
-    *value == default_outage_grace_seconds()
 }
 
 fn default_outage_grace_seconds() -> u64 {

@@ -96,8 +96,7 @@ pub struct StoreSettings {
     /// It must exist already.
     pub bucket: String,
     pub region: String,
-    // Left out when it is the default, since release 0.1.0 refuses a file that has it.
-    #[serde(default, skip_serializing_if = "StoreCredentials::is_keys")]
+    #[serde(default)]
     pub credentials: StoreCredentials,
     #[serde(default)]
     pub access_key: String,
@@ -131,8 +130,6 @@ pub enum Durability {
     Vouched,
 }
 
-/// A key that an earlier release lacks is not written at its default, since a host that is not upgraded
-/// yet would refuse its config.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -190,7 +187,6 @@ pub struct Limits {
     pub epoch_instructions: Option<u64>,
     /// A narrow query whose span has fewer instructions makes summaries, and has no scouts. No answer
     /// depends on it.
-    #[serde(skip_serializing_if = "is_default_for_scouts")]
     pub scout_from_instructions: u64,
     /// A narrow query whose summaries would take more, on all workers together, streams blocks instead.
     // Off by default, since a query does so by itself when they would not fit the disks. Set it to keep the room for
@@ -199,7 +195,6 @@ pub struct Limits {
     /// Whether a recording is linked under a policy once its queries have earned that.
     pub link_after_queries: bool,
     /// The policies under which every growing run is linked as it arrives, besides those of `link_on_upload`.
-    #[serde(skip_serializing_if = "is_only_table")]
     pub link_as_recorded: Vec<Policy>,
     /// The policies under which every recording is linked as soon as it is uploaded.
     // Off by default, since each policy costs a link of every upload, whether or not anybody asks. It
@@ -277,24 +272,10 @@ impl Limits {
     }
 }
 
-fn is_default_for_scouts(instructions: &u64) -> bool {
-    *instructions == Limits::default().scout_from_instructions
-}
-
-fn is_only_table(policies: &[Policy]) -> bool {
-    policies == [Policy::Table]
-}
-
-impl StoreCredentials {
-    fn is_keys(&self) -> bool {
-        *self == StoreCredentials::Keys
-    }
-}
-
 impl StoreSettings {
     pub fn check(&self) -> Result<(), &'static str> {
         let has_keys = [&self.access_key, self.secret_key.reveal()].map(|key| !key.is_empty());
-        match (self.credentials.is_keys(), has_keys) {
+        match (self.credentials == StoreCredentials::Keys, has_keys) {
             _ if self.endpoints.is_empty() => Err("`store.endpoints` lists no address"),
             (true, [true, true]) | (false, [false, false]) => Ok(()),
             (true, _) => Err("the store needs `access_key` and `secret_key`, or `credentials`"),

@@ -14,13 +14,9 @@ pub const POLICY_FOR_PEOPLE: Policy = Policy::Table;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PolicyNote {
     /// `copy`, `data`, `table` or `index`.
-    // During a rolling upgrade, a node of the previous release sends neither field.
-    #[serde(default)]
-    #[schema(value_type = String, required = true)]
+    #[schema(value_type = String)]
     pub policy: Policy,
     /// A sentence to show beside the answer.
-    #[serde(default)]
-    #[schema(required = true)]
     pub not_followed: String,
     /// Present if the run's start had expired. Both ends of the answer are clipped to what follows.
     #[serde(default, skip_serializing_if = "Option::is_none")]

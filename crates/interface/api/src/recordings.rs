@@ -232,9 +232,6 @@ pub struct Upload {
     pub id: String,
     /// The hashes of the chunks that need not be sent again.
     pub received: Vec<String>,
-    /// Always true: a length that ends between two checkpoints can be continued. Recorders of 0.1.0 ask.
-    #[serde(default)]
-    pub takes_tails: bool,
 }
 
 /// What a heartbeat says of the times at which its run had no events.

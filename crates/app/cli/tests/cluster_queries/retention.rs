@@ -4,12 +4,11 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use contrail_api::{COMPACT_ROWS, ErrorCode, KeptFrom, SavedRecording};
-use contrail_client::{Method, Node};
 use contrail_machine::EventNumber;
 use contrail_query::Query;
 use contrail_recording::{Options, record_in_memory};
 use contrail_recording::{Recording, Side};
-use contrail_settings::NodeSettings;
+use contrail_settings::{ClientSettings, NodeSettings};
 use contrail_testkit::echo_elf;
 use futures::FutureExt;
 use rustix::process::Signal;
@@ -23,6 +22,8 @@ use crate::api::{code, get};
 use crate::harness::{
     ECHO_MESSAGE_BYTES, PROGRAM, Site, assert_answer, echo, eventually, within_limit,
 };
+use crate::outages::until_ok;
+use crate::strangers::trusting;
 
 /// Only there to turn a hang into a failure. A run ages by rounds, however long they take.
 const CLEANING_ROUNDS_MAX: usize = 100;
@@ -39,10 +40,17 @@ fn echoed(facts: &Value) -> String {
 async fn assert_clipped_answer(site: &Site, query: &str, expected: &str) {
     assert_answer(&site.client, query, expected).await;
     let path = format!("/v1/queries/{query}/results?format=canonical");
+    let ClientSettings { nodes, token, .. } = site.settings_for(0);
+    let unnamed = trusting(site).http2_prior_knowledge().build().unwrap();
     for (name, value) in [("accept", COMPACT_ROWS), ("user-agent", "python-httpx/0.28.1")] {
-        let request = |node: &Node| node.request(Method::GET, &path).header(name, value);
-        let refusal = site.client.exchange(request, |reply| reply.text()).await.unwrap_err();
-        assert!(refusal.to_string().contains("upgrade this program"), "{refusal}");
+        let request = || unnamed.get(format!("{}{path}", nodes[0])).bearer_auth(token.reveal());
+        let reply = until_ok("a reply", async || {
+            let reply = request().header(name, value).send().await?;
+            anyhow::ensure!(!reply.status().is_server_error(), "{}", reply.status());
+            Ok(reply.text().await?)
+        });
+        let refusal = reply.await;
+        assert!(refusal.contains("upgrade this program"), "{refusal}");
     }
 }
 

@@ -29,6 +29,7 @@ use utoipa_axum::routes;
 use super::admission::Allowance;
 use super::audit::AuditNote;
 use super::extract::{Caller, Parameters, Path, malformed};
+use super::outdated_clients::ClientKind;
 use super::queries::parse_id;
 use super::recordings::refusal;
 use super::views::{Closed, Turn};
@@ -74,8 +75,10 @@ async fn query_flow(
     allowance: Allowance,
     Extension(audit): Extension<AuditNote>,
     Path(id): Path<String>,
+    client: ClientKind,
     Parameters(FlowRequest { parts }): Parameters<FlowRequest>,
 ) -> Result<Json<FlowSummary>, ApiError> {
+    client.check_reads_flows()?;
     let id = parse_id(&id)?;
     let across = service.across_of(id).await?;
     let across = across.ok_or_else(|| malformed("this query does not go across services"))?;

@@ -12,6 +12,7 @@ mod investigation;
 mod many_recordings;
 mod names;
 mod operations;
+mod outdated_clients;
 mod queries;
 pub(crate) mod recordings;
 mod results;

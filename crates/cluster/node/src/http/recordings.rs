@@ -109,7 +109,7 @@ async fn begin_upload(
     let received = node.storage.catalog.received(upload, &user).await.map_err(refusal)?;
     allowance.reserve(received.len() as u64 * RECEIVED_CHUNK_BYTES).await?;
     let received = received.iter().map(ToString::to_string).collect();
-    Ok(Json(Upload { id: upload.to_string(), received, takes_tails: true }))
+    Ok(Json(Upload { id: upload.to_string(), received }))
 }
 
 /// Stores one chunk, whose BLAKE3 hash must be the one in the path.

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
 use axum::extract::State;
-use axum::http::{HeaderMap, Version, header};
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use contrail_answers::{Compact, Json};
 use contrail_api::{
-    ApiError, Big, COMPACT_ROWS, ErrorCode, JsonRow, NOTE_MARK, Note, QueryStatus, ResultsFormat,
+    ApiError, Big, COMPACT_ROWS, JsonRow, NOTE_MARK, Note, QueryStatus, ResultsFormat,
     ResultsRequest, SETS, SinkRange,
 };
 use contrail_engine::QueryId;
@@ -20,6 +20,7 @@ use utoipa_axum::routes;
 
 use super::admission::Allowance;
 use super::extract::{Caller, Parameters, Path};
+use super::outdated_clients::{self, ClientKind};
 use super::queries::parse_id;
 use super::{Shared, SharedRoutes};
 use crate::quota::SetMemory;
@@ -67,21 +68,17 @@ async fn query_results(
     Caller(token): Caller,
     allowance: Allowance,
     Path(id): Path<String>,
-    (version, headers): (Version, HeaderMap),
+    (client, headers): (ClientKind, HeaderMap),
     Parameters(ResultsRequest { after, through, format }): Parameters<ResultsRequest>,
 ) -> Result<Response, ApiError> {
     let stream_memory = service.quotas().open_stream(&token.user)?;
     let memory = service.quotas().large_sets_for(&token.user);
     let (id, range) = (parse_id(&id)?, SinkRange { after, through });
     super::flows::refuse_a_flow(&*service, id).await?;
-    if is_from_first_release(version, &headers, format)
+    if client.may_overlook_clipping(format)
         && let Some(kept_from) = service.status(id).await?.kept_from
     {
-        let reason = format!(
-            "upgrade this program, which cannot show that an answer is clipped. If it is your own, \
-             let it send its name as its User-Agent. {kept_from}"
-        );
-        return Err(ApiError::new(ErrorCode::MalformedRequest, reason));
+        return Err(outdated_clients::refusal(&format!("that an answer is clipped ({kept_from})")));
     }
     let mut results =
         service.results(&token, allowance.recording, id, range, stream_memory).await?;
@@ -110,21 +107,6 @@ async fn query_results(
     };
     let headers = [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, body).into_response())
-}
-
-/// The clients of 0.1.0 do not say their version. Unlike later ones they ask for text. Its Python names
-/// only its HTTP library. Its commands speak HTTP/2, accept compact rows, and name no user agent.
-fn is_from_first_release(version: Version, headers: &HeaderMap, format: ResultsFormat) -> bool {
-    match headers.get(header::USER_AGENT) {
-        Some(agent) => {
-            matches!(format, ResultsFormat::Canonical)
-                && agent.as_bytes().starts_with(b"python-httpx/")
-        }
-        None => {
-            version == Version::HTTP_2
-                && headers.get(header::ACCEPT).is_some_and(|accepted| accepted == COMPACT_ROWS)
-        }
-    }
 }
 
 #[async_trait::async_trait]

@@ -130,16 +130,16 @@ impl Coordinator {
             attempt: &attempt,
             bytes_max: queries.parts.limits.answer_size.as_u64(),
             room: Some(AnswerRoom::new(&queries, &self.ownership, &self.part_store)),
-            may_promise_early: !queries.parts.roster.knows_other_editions(),
+            may_promise_early: true,
         };
         let work = async {
             if question.across.is_none() {
                 return self.write_rows(&question, run, destination).await;
             }
             let run = self.begin(run).await?;
-            let Destination { writer, may_promise_early, .. } = destination;
+            let writer = destination.writer;
             let summary = queries.write_flow(&self.ownership, &attempt, run, writer).await?;
-            self.work().store(summary, writer, &attempt, may_promise_early).await
+            self.work().store(summary, writer, &attempt, true).await
         };
         match self.supervise(work).await {
             Ok(Product::Stored { summary, index }) => {

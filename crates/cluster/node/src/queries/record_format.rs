@@ -57,8 +57,7 @@ enum StoredKind {
     #[default]
     Query,
     Link,
-    /// A node that knows no flows cannot read the record, and so cannot take it for its first step.
-    /// Nor can one of 0.2.0, which knows only the other name, and would call a part of a flow complete.
+    /// Release 0.2.0 stored it under the other name.
     #[serde(rename = "flow-2", alias = "flow")]
     Flow,
 }
@@ -160,7 +159,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_flow_is_stored_as_a_kind_that_earlier_nodes_do_not_know() {
+    fn a_flow_is_read_under_both_of_its_stored_names() {
         let (recording, direction) = (RecordingId([7; 32]), Direction::Sinks);
         let service = Service::new(recording, Range::ALL);
         let scope = Scope::new(direction, Policy::Data, Range::ALL, service, []).unwrap();
@@ -168,7 +167,6 @@ mod tests {
         let across = Some(SavedAcross { asked, scope, claims: Vec::new() }.into());
         let job = Job::Query(Question { across, ..Question::new(recording, Query::default()) });
         let stored = serde_json::json!(Record::new("ann".into(), "key".into(), job.clone()));
-        assert_eq!(stored["kind"], "flow-2");
         for text in [stored.to_string(), stored.to_string().replace("flow-2", "flow")] {
             assert_eq!(serde_json::from_str::<Record>(&text).unwrap().job, job);
         }

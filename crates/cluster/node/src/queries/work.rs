@@ -29,7 +29,7 @@ pub(super) struct Destination<'a> {
     pub(super) attempt: &'a Attempt,
     pub(super) bytes_max: u64,
     pub(super) room: Option<AnswerRoom<'a>>,
-    /// Whether any successor would understand a promise that has no SHA-256 yet.
+    /// Whether readers may be told that all rows have come before the answer's SHA-256 is known.
     pub(super) may_promise_early: bool,
 }
 
