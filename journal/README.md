@@ -78,6 +78,7 @@ The problems that they describe are still real.
 - [Not waiting for a half-dead node](half-dead-nodes.md), [working around a slow machine](slow-machines.md), and [leaving a long query to a busy one](busy-coordinators.md)
 - [Who needs to know the members](membership.md)
 - [Fair shares of a node](fair-shares.md)
+- [Safe defaults for sign-on, and the owner of a bucket](safe-sign-on.md)
 - [Sign-on, readers and the audit log](sign-on-and-readers.md), [rechecking sessions](rechecking-sessions.md), and [audit entries that outlive their machine](audit-entries-outlive-their-machine.md)
 - [A page for answers of any size](web-page.md), and [tables and alerts](tables-and-alerts.md)
 

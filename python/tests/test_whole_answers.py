@@ -1,12 +1,15 @@
 """No default or limit of the client may leave out a part of an answer unnoticed."""
 
 import signal
+import ssl
 import struct
 import subprocess
+import textwrap
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
 
+import httpx
 import pytest
 from conftest import PROGRAM, ROOT, Run
 
@@ -92,3 +95,11 @@ def test_settings_with_no_usable_token_are_refused_at_once(tmp_path: Path, token
     (tmp_path / "client.toml").write_text(settings, encoding="utf-8-sig")
     with pytest.raises(contrail.ContrailError, match="contrail login"):
         contrail.connect(tmp_path / "client.toml")
+
+
+def test_an_authority_may_be_indented_and_a_path_in_its_place_is_named() -> None:
+    some_authority = httpx.create_ssl_context().get_ca_certs(binary_form=True)[0]
+    indented = textwrap.indent(ssl.DER_cert_to_PEM_cert(some_authority), "    ")
+    contrail.Client(["https://localhost"], "token", indented).close()
+    with pytest.raises(ValueError, match="`ca_certificate` must hold"):
+        contrail.Client(["https://localhost"], "token", "/etc/contrail/ca.pem")

@@ -95,7 +95,7 @@ class Transport:
         self._patience = patience
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}", "User-Agent": USER_AGENT},
-            verify=ssl.create_default_context(cadata=ca_certificate),
+            verify=_trusting(ca_certificate),
             # A proxy would see the token of a plain request, and cannot reach `contrail ui`.
             trust_env=all(node.lower().startswith("https://") for node in self._nodes),
             # A health check must not wait for a connection behind the requests that it watches.
@@ -280,3 +280,14 @@ def _error_of(reply: httpx.Response) -> ContrailError:
     except (ValueError, KeyError, TypeError):
         # A proxy's own page.
         return ContrailError("unavailable", f"{reply.url} answered {reply.status_code}")
+
+
+def _trusting(ca_certificate: str | None) -> ssl.SSLContext:
+    """The PEM text may be indented, as people write it in a TOML file."""
+    pem = "\n".join(line.strip() for line in (ca_certificate or "").strip().splitlines())
+    try:
+        return ssl.create_default_context(cadata=pem)
+    except (ssl.SSLError, TypeError, ValueError) as error:
+        raise ValueError(
+            "`ca_certificate` must hold the certificate's own text, whole, and not a path"
+        ) from error

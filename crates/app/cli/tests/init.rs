@@ -169,3 +169,29 @@ fn host_configs_hold_no_order_to_stop() {
     scratch.must("rotate-certificates");
     assert!(!scratch.path(left_by_an_earlier_release).exists());
 }
+
+#[test]
+fn sign_on_must_say_who_is_admitted_and_have_a_usable_authority() {
+    let scratch = Scratch::new();
+    let plan_with = |keys: &str| {
+        let provider =
+            "[access.sign_on]\nissuer = 'https://id.example.com'\nclient_id = 'contrail'";
+        scratch.write("plan.toml", &format!("{EXAMPLE}\n{provider}\n{keys}\n"));
+    };
+    for keys in
+        ["required_group = 'a'", "allowed_domains = ['example.com']", "allow_anybody = true"]
+    {
+        plan_with(keys);
+        scratch.must("init plan.toml");
+    }
+    for keys in [
+        "",
+        "allowed_domains = []",
+        "allowed_domains = ['@example.com']",
+        "allow_anybody = true\nrequired_group = 'a'",
+        "allow_anybody = true\nca_certificate = '/etc/ssl/provider.pem'",
+    ] {
+        plan_with(keys);
+        scratch.check_is_refused_with_no_change("init plan.toml");
+    }
+}

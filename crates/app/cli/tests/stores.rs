@@ -155,6 +155,12 @@ async fn serves_a_cluster(cluster: &TestCluster, store: StoreSettings, folder: &
          contrail results $(cat query) | cmp - expected
          contrail recordings rebuild");
     assert_eq!(client.recordings().await.unwrap(), []);
+
+    let other = TestCluster::etcd(1).unwrap();
+    let stranger = NodeSettings { store: settings.store, ..other.node_settings(0).unwrap() };
+    contrail_settings::write(&folder.path("stranger.toml"), &stranger).unwrap();
+    let log = run("! timeout 300 contrail node --settings=stranger.toml 2>&1");
+    assert!(log.contains("the bucket belongs to another cluster"), "{log}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

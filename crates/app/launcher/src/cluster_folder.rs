@@ -49,7 +49,7 @@ type Voters = BTreeSet<String>;
 /// Writes `client.toml` and every host's config into `folder`. Secrets that are there already are
 /// kept, so running it again with more hosts grows the same cluster.
 pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
-    check_limits(cluster)?;
+    check_settings(cluster)?;
     create_private_folder(folder)?;
     let _lock = lock(folder)?;
     let path = folder.join(SECRETS_FILE);
@@ -70,7 +70,7 @@ pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
 /// its number. Hosts that are one step apart trust each other, so they can restart one at a time.
 pub(crate) fn rotate_certificates(folder: &Path) -> Result<u8> {
     let cluster = ClusterFile::load(&folder.join(FILE_NAME))?;
-    check_limits(&cluster)?;
+    check_settings(&cluster)?;
     let _lock = lock(folder)?;
     let path = folder.join(SECRETS_FILE);
     let mut secrets: Secrets = read(&path)?;
@@ -90,9 +90,10 @@ pub(crate) fn rotate_certificates(folder: &Path) -> Result<u8> {
     Ok(secrets.rotation_step())
 }
 
-/// Loading a file does not check these, so that a host with a wrong limit can still be shown and stopped.
-fn check_limits(cluster: &ClusterFile) -> Result<(), Misuse> {
-    cluster.limits.check().map_err(|problem| Misuse(problem.into()))
+/// Loading a file does not check these, so that a host with a wrong setting can still be shown and stopped.
+fn check_settings(cluster: &ClusterFile) -> Result<(), Misuse> {
+    cluster.limits.check().map_err(|problem| Misuse(problem.into()))?;
+    cluster.access.check().map_err(Misuse)
 }
 
 /// Two commands at once could leave the configs with other secrets than those that are kept.

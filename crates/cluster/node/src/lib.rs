@@ -120,6 +120,7 @@ pub async fn run(
     tokio::select! {
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
         () = node.watchdog.feed() => {}
+        Err(refusal) = node.storage.gateways.claim_bucket() => return Err(refusal.into()),
         Err(refusal) = outdated_nodes::require_none(roster), if !is_checked => return Err(refusal),
         () = node.audit.run(roster) => {}
         () = node.audit.keep_settling(etcd, &node.storage.catalog) => {}

@@ -22,6 +22,7 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn open(settings: &NodeSettings, etcd: Etcd) -> anyhow::Result<Storage> {
         let gateways = Gateways::connect(&settings.store).context("the store's settings")?;
+        let gateways = gateways.for_cluster(&settings.cluster_id());
         let reread_bytes = match settings.store.durability {
             // The bundled store has checksums, and serves a sound copy in place of a rotten one.
             Durability::Checked => 0,

@@ -7,6 +7,8 @@ use contrail_etcd::{Etcd, GetOptions};
 use crate::sign_on::Account;
 use crate::stored::{decode, encode, unavailable};
 
+/// No account at a sign-on provider can have a name that begins with this.
+pub(crate) const SERVICE_PREFIX: &str = "service:";
 const LENGTH_MAX: usize = 64;
 const BINDING_ATTEMPTS_MAX: usize = 4;
 
@@ -85,9 +87,11 @@ pub(crate) async fn bind(catalog: &Catalog, user: &str, account: &Account) -> Re
 
 fn check(name: &str) -> Result<(), ApiError> {
     let allowed = |letter: char| letter.is_ascii_alphanumeric() || "._-+@'".contains(letter);
-    if !(1..=LENGTH_MAX).contains(&name.len()) || !name.chars().all(allowed) {
-        let rule =
-            format!("a user's name is 1 to {LENGTH_MAX} letters, digits, or any of . _ - + @ '");
+    let own_part = name.strip_prefix(SERVICE_PREFIX).unwrap_or(name);
+    if own_part.is_empty() || name.len() > LENGTH_MAX || !own_part.chars().all(allowed) {
+        let rule = format!(
+            "a user's name is 1 to {LENGTH_MAX} letters, digits, or any of . _ - + @ ', after an optional `{SERVICE_PREFIX}`"
+        );
         return Err(ApiError::new(ErrorCode::MalformedRequest, rule));
     }
     Ok(())

@@ -3,7 +3,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Secret;
+use crate::{Secret, authority};
 
 /// Who may get in, and what they may read. `docs/operators/settings.md` describes each key.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,11 +56,22 @@ pub struct SignOnSettings {
     pub trust_unverified_email: bool,
     #[serde(default = "default_groups_claim")]
     pub groups_claim: String,
-    /// Only its members may sign on.
-    // Off by default, since only you know the group's name. Set it when the provider knows people
-    // who should not get in. It gains only that: nothing was measured, and no journal entry covers
-    // it.
+    /// Only its members may sign on. This, `allowed_domains` or `allow_anybody` must be given.
     pub required_group: Option<String>,
+    /// Only users whose verified address is at one of these may sign on.
+    #[serde(default)]
+    pub allowed_domains: Vec<String>,
+    /// Everybody whom the provider knows may sign on.
+    // It spares a group. Off by default, since a public provider knows the whole world. Turn it on if
+    // the provider itself admits only your people (`journal/safe-sign-on.md`).
+    #[serde(default)]
+    pub allow_anybody: bool,
+    /// Administrators may issue tokens to people, and not only to services.
+    // A person's script then needs no sign-on. Off by default, since such a token works on after the
+    // provider has disabled its user. Turn it on if you revoke leavers' tokens yourself
+    // (`journal/safe-sign-on.md`).
+    #[serde(default)]
+    pub personal_tokens: bool,
     // Makes its members administrators, so that they need no token issued by hand. Off by default,
     // since only you know the group's name, and administrators read every recording. Set it if the
     // provider has a group of just your operators. No gain was measured, and no journal entry
@@ -72,8 +83,43 @@ pub struct SignOnSettings {
     #[serde(default = "default_recheck_seconds")]
     pub recheck_seconds: NonZeroU32,
     /// or within this much more while the provider does not answer.
-    #[serde(default = "default_outage_grace_seconds")]
+    // It keeps sessions working through an outage of the provider. 0 by default, since a user who has
+    // just been disabled keeps access for as long. Raise it if an incident may take the provider down
+    // too (`journal/safe-sign-on.md`).
+    #[serde(default)]
     pub outage_grace_seconds: u64,
+}
+
+impl Access {
+    /// Reading a file does not check this, so that a host with a mistake here can still be stopped.
+    pub fn check(&self) -> Result<(), String> {
+        let Some(sign_on) = &self.sign_on else { return Ok(()) };
+        sign_on.authority()?;
+        let is_domain = |text: &String| {
+            !text.is_empty() && text.chars().all(|it| it.is_alphanumeric() || "-.".contains(it))
+        };
+        if !sign_on.allowed_domains.iter().all(is_domain) {
+            return Err("write each of `access.sign_on.allowed_domains` as \"example.com\"".into());
+        }
+        let is_restricted = sign_on.required_group.is_some() || !sign_on.allowed_domains.is_empty();
+        if is_restricted == sign_on.allow_anybody {
+            return Err(
+                "`access.sign_on` must say who may sign on: give either `required_group` or \
+                        `allowed_domains`, or else `allow_anybody = true` for everybody whom the \
+                        provider knows"
+                    .into(),
+            );
+        }
+        Ok(())
+    }
+}
+
+impl SignOnSettings {
+    /// The provider's authority as plain PEM, if the settings name one.
+    pub fn authority(&self) -> Result<Option<String>, String> {
+        let parsed = self.ca_certificate.as_deref().map(authority::parse).transpose();
+        parsed.map_err(|problem| format!("in `access.sign_on`, {problem}"))
+    }
 }
 
 fn default_offline_access() -> bool {
@@ -86,10 +132,6 @@ fn default_subject_claim() -> String {
 
 fn default_recheck_seconds() -> NonZeroU32 {
     const { NonZeroU32::new(300).unwrap() }
-}
-
-fn default_outage_grace_seconds() -> u64 {
-    3600
 }
 
 fn default_scope() -> String {

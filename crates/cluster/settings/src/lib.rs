@@ -2,6 +2,7 @@
 //! (`client.toml`). The launcher writes both, and people may write them by hand.
 
 mod access;
+mod authority;
 mod client;
 mod node;
 mod secret;

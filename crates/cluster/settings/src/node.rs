@@ -289,6 +289,7 @@ impl NodeSettings {
     pub fn load(path: &Path) -> Result<NodeSettings, Error> {
         let mut settings: NodeSettings = crate::read(path)?;
         settings.check().map_err(|problem| Error::new(path, problem))?;
+        settings.access.check().map_err(|problem| Error::new(path, problem))?;
         let folder = crate::folder_of(path);
         settings.data = folder.join(&settings.data);
         settings.store.ca = settings.store.ca.map(|ca| folder.join(ca));
@@ -317,6 +318,13 @@ impl NodeSettings {
         self.store.endpoints.sort_by_cached_key(lot);
         self.store.endpoints.truncate(GATEWAYS_PER_NODE);
         self
+    }
+
+    /// Tells clusters apart. It comes from the first administrator's token, which every node of a
+    /// cluster has in its settings and which never changes.
+    pub fn cluster_id(&self) -> String {
+        let hash = self.administrator_token_hash.to_lowercase();
+        hex::encode(&blake3::derive_key("contrail: a cluster's ID", hash.as_bytes())[..16])
     }
 
     /// The files with which to reach etcd.

@@ -19,6 +19,7 @@ use object_store::{
 use reqwest::Url;
 
 use crate::failover::{Choice, Failover, Pulse};
+use crate::owner::{ForeignBucket, Ownership};
 use crate::reach::{self, Watched};
 use crate::{credentials, errors, pace};
 
@@ -42,6 +43,7 @@ pub struct Gateways {
     failover: Arc<Failover>,
     /// Each is a host and a port.
     addresses: Arc<[String]>,
+    ownership: Option<Arc<Ownership>>,
 }
 
 impl Gateways {
@@ -86,7 +88,26 @@ impl Gateways {
         };
         let gateways = settings.endpoints.iter().map(connect).collect::<Result<_>>()?;
         let addresses = settings.endpoints.iter().filter_map(|url| address_of(url)).collect();
-        Ok(Gateways { failover: Arc::new(Failover::new(gateways)), addresses })
+        Ok(Gateways { failover: Arc::new(Failover::new(gateways)), addresses, ownership: None })
+    }
+
+    /// Every request then fails if the bucket belongs to another cluster than this one.
+    pub fn for_cluster(self, cluster_id: &str) -> Gateways {
+        Gateways { ownership: Some(Arc::new(Ownership::new(cluster_id))), ..self }
+    }
+
+    /// Returns once the bucket is marked as belonging to the cluster of [`Gateways::for_cluster`].
+    pub async fn claim_bucket(&self) -> Result<(), ForeignBucket> {
+        let Some(ownership) = &self.ownership else { return Ok(()) };
+        ownership.claim(self, &self.failover).await
+    }
+
+    /// The way for any request that reads or changes what a cluster has stored.
+    async fn own_bucket(&self) -> Result<&Failover> {
+        if let Some(ownership) = &self.ownership {
+            ownership.check(&self.failover).await?;
+        }
+        Ok(&self.failover)
     }
 
     /// How often a gateway has failed a request, or been overtaken by another.
@@ -127,13 +148,13 @@ impl Gateways {
         prefix: Option<&Path>,
         offset: Option<Path>,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (failover, prefix) = (Arc::clone(&self.failover), prefix.cloned());
+        let (gateways, prefix) = (self.clone(), prefix.cloned());
         // The state is `None` at the end, and otherwise the last path so far, if there is one.
         let pages = stream::try_unfold(Some(offset), move |state| {
-            let (failover, prefix) = (Arc::clone(&failover), prefix.clone());
+            let (gateways, prefix) = (gateways.clone(), prefix.clone());
             async move {
                 let Some(after) = state else { return Ok::<_, Error>(None) };
-                let page = list_page(&failover, prefix, after).await?;
+                let page = list_page(gateways.own_bucket().await?, prefix, after).await?;
                 let next = page.get(OBJECTS_PER_PAGE - 1).map(|last| Some(last.location.clone()));
                 Ok(Some((stream::iter(page).map(Ok), next)))
             }
@@ -142,7 +163,7 @@ impl Gateways {
     }
 }
 
-async fn list_page(
+pub(crate) async fn list_page(
     failover: &Failover,
     prefix: Option<Path>,
     after: Option<Path>,
@@ -187,7 +208,7 @@ impl ObjectStore for Gateways {
             let (payload, options) = (payload.clone(), options.clone());
             async move { store.put_opts(location, payload, options).await.map_err(errors::of_write) }
         };
-        let outcome = self.failover.run(&self.failover.writes, put).await;
+        let outcome = self.own_bucket().await?.run(&self.failover.writes, put).await;
         self.failover.note_put(&outcome);
         outcome
     }
@@ -204,18 +225,18 @@ impl ObjectStore for Gateways {
         let get = |store, pulse| get_whole(store, location, options.clone(), pulse);
         // Ranges are read of linked graphs, and by the thousand.
         let choice = if options.range.is_some() { Choice::LeastBusy } else { Choice::Nearest };
-        self.failover.run_with(choice, &self.failover.reads, get).await
+        self.own_bucket().await?.run_with(choice, &self.failover.reads, get).await
     }
 
     fn delete_stream(
         &self,
         locations: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        let failover = Arc::clone(&self.failover);
+        let gateways = self.clone();
         let delete = move |location: Path| {
-            let failover = Arc::clone(&failover);
+            let gateways = gateways.clone();
             async move {
-                let path = &location;
+                let (failover, path) = (gateways.own_bucket().await?, &location);
                 let delete = |store: Arc<dyn ObjectStore>, _| async move {
                     store.delete(path).await.map_err(|error| errors::of_lookup(path, error))
                 };
@@ -244,7 +265,7 @@ impl ObjectStore for Gateways {
         let list = |store: Arc<dyn ObjectStore>, _| async move {
             store.list_with_delimiter(prefix).await.map_err(errors::never_absent)
         };
-        self.failover.run(&self.failover.reads, list).await
+        self.own_bucket().await?.run(&self.failover.reads, list).await
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
@@ -396,10 +417,40 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_second_cluster_can_neither_claim_nor_read_nor_change_a_bucket() {
+        let store = Arc::new(InMemory::new());
+        let node_of = |cluster_id| {
+            let failover = Arc::new(Failover::new(vec![("only".into(), store.clone())]));
+            Gateways { failover, addresses: Arc::default(), ownership: None }
+                .for_cluster(cluster_id)
+        };
+        let object = Path::from("recordings/a");
+        node_of("first").put(&object, "first".into()).await.unwrap();
+        node_of("first").claim_bucket().await.unwrap();
+
+        let second = || node_of("second");
+        let refusal = second().claim_bucket().await.unwrap_err().to_string();
+        assert!(
+            refusal.contains("another cluster") && refusal.contains("owner/first"),
+            "{refusal}"
+        );
+        assert!(second().get(&object).await.is_err());
+        assert!(second().list(None).try_next().await.is_err());
+        assert!(second().list_with_delimiter(None).await.is_err());
+        assert!(second().put(&object, "second".into()).await.is_err());
+        assert!(second().delete(&object).await.is_err());
+        node_of("first").claim_bucket().await.unwrap();
+
+        store.delete(&"owner/first".into()).await.unwrap();
+        second().claim_bucket().await.unwrap();
+        assert_eq!(second().get(&object).await.unwrap().bytes().await.unwrap(), "first");
+    }
+
+    #[tokio::test]
     async fn a_long_listing_is_read_as_it_is_used_and_misses_nothing() {
         let store = Arc::new(InMemory::new());
         let failover = Arc::new(Failover::new(vec![("only".into(), store.clone())]));
-        let gateways = Gateways { failover, addresses: Arc::default() };
+        let gateways = Gateways { failover, addresses: Arc::default(), ownership: None };
         let paths = Vec::from_iter((0..3000).map(|number| Path::from(format!("a/{number:04}"))));
         let (last, earlier) = paths.split_last().unwrap();
         for path in earlier.iter().chain([&"b/0".into()]) {

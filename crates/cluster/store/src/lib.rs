@@ -8,6 +8,7 @@ mod credentials;
 mod errors;
 mod failover;
 mod gateways;
+mod owner;
 mod pace;
 mod reach;
 
@@ -15,3 +16,4 @@ pub use crate::cache::{CacheError, CacheStatistics, ChunkCache};
 pub use crate::errors::{full, is_full};
 pub use crate::failover::{DENIAL, STORE_DEADLINE};
 pub use crate::gateways::Gateways;
+pub use crate::owner::ForeignBucket;

@@ -287,7 +287,8 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
     let provider = MockProvider::start().await;
     let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
     let mut settings = cluster.node_settings(0).unwrap();
-    let sign_on = json!({"issuer": provider.state().issuer, "client_id": "contrail", "recheck_seconds": 36_000});
+    let sign_on = json!({"issuer": provider.state().issuer, "client_id": "contrail", "recheck_seconds": 36_000,
+        "allow_anybody": true, "personal_tokens": true});
     settings.access.sign_on = Some(serde_json::from_value(sign_on).unwrap());
     let mut node = spawn_node(&cluster, &settings);
     let site = Site::around(cluster, 1).await;

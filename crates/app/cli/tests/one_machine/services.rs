@@ -106,8 +106,9 @@ impl Drop for Recorder {
 fn silent_cluster(folder: &Folder) -> TcpListener {
     let node = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("https://{}", node.local_addr().unwrap());
-    folder
-        .write("client.toml", format!("nodes = ['{url}']\ntoken = 's3cret'\nca_certificate = ''"));
+    let authority = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
+    let settings = format!("nodes = ['{url}']\ntoken = 's3cret'\nca_certificate = {authority:?}");
+    folder.write("client.toml", settings);
     node
 }
 

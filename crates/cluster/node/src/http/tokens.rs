@@ -44,6 +44,9 @@ async fn issue_token(
     headers: HeaderMap,
     JsonBody(request): JsonBody<NewToken>,
 ) -> Result<Json<IssuedToken>, ApiError> {
+    if let Some(sessions) = &node.sessions {
+        sessions.check_may_issue_to(&request.user).await?;
+    }
     let issued = match repeatable_secret(&headers, &(bearer(&headers)?.reveal(), &request))? {
         Some(secret) => node.tokens.issue_once(request, &caller.user, secret).await?,
         None => node.tokens.issue(request, &caller.user).await?,

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::Problem;
+use crate::user_names::SERVICE_PREFIX;
 
 /// Every node holds every session's groups.
 const GROUPS_MAX: usize = 1024;
@@ -47,12 +48,30 @@ pub(super) fn identify(settings: &SignOnSettings, claims: &Value) -> Result<Iden
         let reason = format!("the provider does not say that it has verified the address {user}");
         return Err(Problem::Refused(reason));
     }
+    if !could_sign_on_as(settings, &user) {
+        return Err(Problem::Refused(format!("the name {user} is reserved for a service")));
+    }
+    if !settings.allowed_domains.is_empty() {
+        let address = text(EMAIL)?;
+        let is_at = |allowed: &String| {
+            address.rsplit_once('@').is_some_and(|(_, domain)| domain.eq_ignore_ascii_case(allowed))
+        };
+        if !is_verified || !settings.allowed_domains.iter().any(is_at) {
+            let reason = format!("{user} has no verified address at one of the allowed domains");
+            return Err(Problem::Refused(reason));
+        }
+    }
     let account = Account {
         issuer: settings.issuer.clone(),
         claim: Some(settings.subject_claim.clone()).filter(|claim| claim != "sub"),
         id: text(&settings.subject_claim)?,
     };
     Ok(Identity { membership: membership(settings, &user, claims)?, user, account })
+}
+
+/// Whether an account at the provider could have this name. Any other name is a service's.
+pub(super) fn could_sign_on_as(settings: &SignOnSettings, name: &str) -> bool {
+    !name.starts_with(SERVICE_PREFIX) && (settings.user_claim != EMAIL || name.contains('@'))
 }
 
 /// A user whose groups are known only in part is refused, and not let in with fewer rights.
@@ -83,9 +102,10 @@ pub(super) fn membership(
 
 /// Whether [`identify`] would miss a claim that the user info may have.
 pub(super) fn are_incomplete(settings: &SignOnSettings, claims: &Value) -> bool {
-    let verified = (settings.user_claim == EMAIL).then_some(EMAIL_VERIFIED);
+    let needs_address = settings.user_claim == EMAIL || !settings.allowed_domains.is_empty();
+    let address = [EMAIL, EMAIL_VERIFIED].into_iter().filter(|_| needs_address);
     let wanted = [&*settings.user_claim, &settings.subject_claim, &settings.groups_claim];
-    wanted.into_iter().chain(verified).any(|claim| claims[claim].is_null())
+    wanted.into_iter().chain(address).any(|claim| claims[claim].is_null())
 }
 
 pub(super) fn add_user_info(claims: &mut Value, mut info: Value) {
@@ -124,6 +144,23 @@ mod tests {
         assert_eq!(administers(json!("staff")), Some(false));
         assert_eq!(administers(json!(["sre"])), None);
         assert_eq!(administers(json!(vec!["staff"; GROUPS_MAX + 1])), None);
+    }
+
+    #[test]
+    fn only_a_verified_address_at_an_allowed_domain_gets_in() {
+        let (allowed_domains, user_claim) = (vec!["Example.com".into()], "upn".into());
+        let settings = SignOnSettings { allowed_domains, user_claim, ..settings() };
+        let gets_in = |user: &str, email: &str, verified: bool| {
+            let claims = json!({"sub": "1", "upn": user, "email": email,
+                "email_verified": verified, "groups": "staff"});
+            identify(&settings, &claims).is_ok()
+        };
+        assert!(gets_in("ann", "ann@example.COM", true));
+        assert!(!gets_in("ann", "ann@example.com", false));
+        assert!(!gets_in("service:ann", "ann@example.com", true));
+        for address in ["ann@notexample.com", "ann@example.com@other.org", "example.com"] {
+            assert!(!gets_in("ann@example.com", address, true), "{address}");
+        }
     }
 
     #[test]

@@ -138,7 +138,8 @@ impl Provider {
     /// This calls nobody, so a node starts while the provider is down.
     pub(super) fn new(settings: SignOnSettings) -> anyhow::Result<Provider> {
         let issuer = IssuerUrl::new(settings.issuer.clone()).context("`access.sign_on.issuer`")?;
-        let transport = || Transport::new(&issuer, settings.ca_certificate.as_deref());
+        let authority = settings.authority().map_err(anyhow::Error::msg)?;
+        let transport = || Transport::new(&issuer, authority.as_deref());
         Ok(Provider {
             for_sign_ons: transport()?,
             for_rechecks: transport()?,

@@ -25,11 +25,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Problem;
+use super::claims::could_sign_on_as;
 use super::provider::{Confirmation, Grant, Provider, Redemption};
 use crate::access::REMEMBERED_MAX;
 use crate::queries::unix_milliseconds;
 use crate::stored::{decode, encode, unavailable};
 use crate::tokens::Tokens;
+use crate::user_names::SERVICE_PREFIX;
 
 const PREFIX: &str = "/contrail/sessions/";
 /// How long requests wait for the provider before they take it to be down.
@@ -164,6 +166,14 @@ impl Sessions {
     /// Like [`Tokens::check`], but the provider must also have confirmed a session lately.
     pub(crate) async fn check(self: &Arc<Self>, secret: &Secret) -> Result<Token, ApiError> {
         let mut token = self.tokens.check(secret).await?;
+        if !token.signed_on
+            && !self.tokens.is_first_administrator(&token)
+            && self.must_sign_on(&token.user)
+        {
+            let reason = "people must sign on to this cluster, and this token was issued to a \
+                          person's name; run `contrail login`";
+            return Err(ApiError::new(ErrorCode::Unauthenticated, reason));
+        }
         let is_fresh =
             |(at, confirmed)| distance_to(at) < self.recheck_period() / 2 && token == confirmed;
         if !token.signed_on || self.confirmations.get(&token.id).await.is_some_and(is_fresh) {
@@ -187,6 +197,29 @@ impl Sessions {
             }
             tokio::time::sleep(READ_INTERVAL).await;
         }
+    }
+
+    /// A token is issued only to a service, since the provider could not end a person's.
+    ///
+    /// A service whose name lacks the prefix may renew a token that it has, and so keep its recordings.
+    pub(crate) async fn check_may_issue_to(&self, user: &str) -> Result<(), ApiError> {
+        if self.provider.settings.personal_tokens || user.starts_with(SERVICE_PREFIX) {
+            return Ok(());
+        }
+        let has_token = self.tokens.list().await?.iter().any(|token| token.user == user);
+        if has_token && !self.must_sign_on(user) {
+            return Ok(());
+        }
+        let reason = format!(
+            "people must sign on to this cluster, so tokens are issued only to names that begin \
+             with `{SERVICE_PREFIX}`. An operator can allow others with `personal_tokens = true`"
+        );
+        Err(ApiError::new(ErrorCode::MalformedRequest, reason))
+    }
+
+    fn must_sign_on(&self, user: &str) -> bool {
+        let settings = &self.provider.settings;
+        !settings.personal_tokens && could_sign_on_as(settings, user)
     }
 
     async fn turn_for(&self, source: IpAddr) -> OwnedSemaphorePermit {

@@ -122,7 +122,8 @@ async fn user_info_that_stops_listing_groups_takes_the_last_group_away() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_provider_sees_no_refresh_token_twice_though_requests_are_dropped() {
     let company = Company::start().await;
-    let nodes = [(); 3].map(|()| company.node(json!({})));
+    // Each confirmation takes longer than it is good for, so only the grace lets requests through.
+    let nodes = [(); 3].map(|()| company.node(json!({"outage_grace_seconds": 3600})));
     let secret = company.session(&nodes[0], json!({})).await;
     let requests = || join_all(nodes.iter().cycle().take(30).map(|node| node.check(&secret)));
     company.provider.state().token_delay = Duration::from_secs(2);
@@ -136,7 +137,7 @@ async fn a_slow_provider_sees_no_refresh_token_twice_though_requests_are_dropped
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_dies_during_a_recheck_keeps_no_disabled_user_in() {
     let company = Company::start().await;
-    let (dying, other) = (company.node(json!({})), company.node(json!({})));
+    let [dying, other] = [(); 2].map(|()| company.node(json!({"outage_grace_seconds": 3600})));
     let secret = company.session(&other, json!({})).await;
     company.provider.state().token_delay = Duration::from_secs(60);
     until_a_recheck_is_due().await;
@@ -160,15 +161,15 @@ async fn a_node_that_dies_during_a_recheck_keeps_no_disabled_user_in() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outage_of_the_provider_is_bridged_for_a_while_and_ends_no_session() {
     let company = Company::start().await;
-    let (usual, strict) =
-        (company.node(json!({})), company.node(json!({"outage_grace_seconds": 0})));
-    let secret = company.session(&usual, json!({})).await;
+    let (lenient, strict) =
+        (company.node(json!({"outage_grace_seconds": 3600})), company.node(json!({})));
+    let secret = company.session(&lenient, json!({})).await;
     company.provider.state().is_down = true;
     until_a_recheck_is_due().await;
-    usual.check(&secret).await.unwrap();
+    lenient.check(&secret).await.unwrap();
     until_a_recheck_is_due().await;
     let began = Instant::now();
-    usual.check(&secret).await.unwrap();
+    lenient.check(&secret).await.unwrap();
     assert!(began.elapsed() < Duration::from_secs(4), "only the first request waits");
     assert_eq!(strict.check(&secret).await.unwrap_err().code, ErrorCode::Unavailable);
 
@@ -369,8 +370,7 @@ async fn a_user_who_is_disabled_just_before_the_providers_outage_is_refused() {
         node.check(&secret).await.err().is_none_or(|error| !error.message.contains("etcd"))
     })
     .await;
-    let outcome = node.check(&secret).await;
-    contrail_testkit::open_bug("K21", "let in", || assert!(outcome.is_err(), "she is let in"));
+    assert!(node.check(&secret).await.is_err(), "she is let in");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -385,8 +385,27 @@ async fn a_disabled_users_issued_token_is_refused() {
         node.check(secret).await.is_err_and(|it| it.code == ErrorCode::Unauthenticated)
     };
     crate::tokens::tests::eventually(async || is_refused(&session).await).await;
-    let is_refused = is_refused(&Secret::new(issued.secret)).await;
-    contrail_testkit::open_bug("K21", "let in", || assert!(is_refused, "she is let in"));
+    assert!(is_refused(&Secret::new(issued.secret)).await, "she is let in");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tokens_are_issued_only_to_services_unless_the_operator_allows_personal_ones() {
+    let company = Company::start().await;
+    let (usual, lenient) =
+        (company.node(json!({})), company.node(json!({"personal_tokens": true})));
+    let by_login_name = company.node(json!({"user_claim": "upn"}));
+    for (user, is_new_one_issued, is_existing_one_good) in
+        [("service:shop", true, true), ("recorder", false, true), ("ann@example.com", false, false)]
+    {
+        assert_eq!(usual.check_may_issue_to(user).await.is_ok(), is_new_one_issued, "{user}");
+        lenient.check_may_issue_to(user).await.unwrap();
+        let request = NewToken { user: user.into(), ..NewToken::default() };
+        let secret = Secret::new(company.tokens().issue(request, "root").await.unwrap().secret);
+        lenient.check(&secret).await.unwrap();
+        assert_eq!(usual.check(&secret).await.is_ok(), is_existing_one_good, "{user}");
+        assert_eq!(usual.check_may_issue_to(user).await.is_ok(), is_existing_one_good, "{user}");
+        assert_eq!(by_login_name.check(&secret).await.is_ok(), is_new_one_issued, "{user}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
