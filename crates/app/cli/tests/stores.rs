@@ -159,7 +159,8 @@ async fn serves_a_cluster(cluster: &TestCluster, store: StoreSettings, folder: &
     let other = TestCluster::etcd(1).unwrap();
     let stranger = NodeSettings { store: settings.store, ..other.node_settings(0).unwrap() };
     contrail_settings::write(&folder.path("stranger.toml"), &stranger).unwrap();
-    let log = run("! timeout 300 contrail node --settings=stranger.toml 2>&1");
+    let program = env!("CARGO_BIN_EXE_contrail");
+    let log = run(&format!("! timeout 300 {program} node --settings=stranger.toml 2>&1"));
     assert!(log.contains("the bucket belongs to another cluster"), "{log}");
 }
 
