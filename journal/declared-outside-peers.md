@@ -23,3 +23,15 @@ follows it again with everybody declared, and keeps the result only if the SHA-2
 
 **Tests that are gone.** `a_paired_connection_with_the_same_bytes_is_not_taken_for_a_translated_one`, and one half of the test of a service that reaches itself, checked that the search for
 lookalikes raised no false alarm. The test that a successor's port clears a replaced run checked the deleted inference. Its replacement is stricter: the doubt lasts until the run is known to be over.
+
+## Searches
+
+The same rule ends three ways in which a search passed for whole. A search that lacked time had `complete: false` and the status 0, and now has 1. A search cannot know of a recorder that never
+reached the cluster, so `--expect` lets the user name it. And the cluster forgot a refused or killed run a day after its last try, and never listed a user's 257th.
+
+| option for those runs | result |
+|---|---|
+| One mark of doubt for each user, whenever a run is forgotten | True, but one killed test run would make every search of every service incomplete. |
+| **Never forget a run, and keep one mark only for those that do not fit the list** | Chosen. It deletes the ageing, and a run leaves in doubt only its own name and time. `recordings dismiss` ends either. |
+
+Entries are objects under `waiting/` in the store. The test that a refused run is forgotten once its recorder stops asking is gone, since that was the fault.

@@ -76,6 +76,9 @@ def test_a_search_covers_every_recording_that_fits_or_raises(client: contrail.Cl
     assert len(list(client.search(labels={"kind": "relay"}, peer="192.0.2.1"))) == CUSTOMERS // 2
     with pytest.raises(contrail.ContrailError, match="nothing was searched"):
         list(client.search("9999", names="relay-*", since="2026-03-02"))
+    assert list(client.search("9999", names="relay-*", expect=["relay-back", "relay-front"]))
+    with pytest.raises(contrail.ContrailError, match="recordings that fit: relay-middle"):
+        list(client.search("9999", names="relay-*", expect="relay-middle"))
 
 
 def test_a_flow_into_what_is_not_saved_raises_unless_a_part_will_do(

@@ -3,7 +3,7 @@
 import os
 import re
 import tomllib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, Unpack
 from urllib.parse import urlsplit
@@ -80,6 +80,7 @@ class Client:
         *,
         names: str | None = None,
         labels: Mapping[str, str] | None = None,
+        expect: str | Iterable[str] = (),
         side: Side | None = None,
         since: Moment | None = None,
         until: Moment | None = None,
@@ -87,8 +88,10 @@ class Client:
     ) -> Iterator[Event]:
         """As `Recording.search`, in every recording that you may read, fits the pattern of `names`
         and has the `labels`. A time needs its date. If no recording fits, or one cannot be
-        searched, it raises after the events of all the others."""
+        searched, it raises after the events of all the others. It raises at once unless each name
+        in `expect` is among the recordings that fit."""
         params = recording_parameters(names, labels) | time_parameters(since, until)
+        params["expect"] = (expect if isinstance(expect, str) else ",".join(expect)) or None
         params |= {"side": side, **search_parameters(contains, search)}
         return events_of_pages(_whole(pages_of(self._transport, "/v1/events", params)))
 

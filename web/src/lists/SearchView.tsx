@@ -20,14 +20,15 @@ const CACHE_KEY = "many-events";
 const FIELDS = {
   names: ["Names", "shop-*"],
   labels: ["Labels", "service=gateway"],
+  expect: ["Expect", "shop-eu,shop-us"],
   peer: ["Peer", "any"],
   since: ["From", "2026-03-02"],
   until: ["To", "2026-03-02 11:45"],
 };
 
 function useSearchOfMany(settings: Settings) {
-  const { names, labels, since, until, text, peer } = settings;
-  const query = { ...searchIn(settings), names, labels, from: since, to: until };
+  const { names, labels, expect, since, until, text, peer } = settings;
+  const query = { ...searchIn(settings), names, labels, expect, from: since, to: until };
   const request = useInfiniteQuery({
     queryKey: [CACHE_KEY, query],
     queryFn: ({ pageParam: start, signal }) =>

@@ -73,7 +73,9 @@ impl Run {
         let open = async {
             match self {
                 Run::Folder(path) => open_folder(path, needed).await,
-                Run::OnCluster(_, name, _) if name.id.is_empty() => Err(anyhow!(Newcomer::PROBLEM)),
+                Run::OnCluster(_, name, _) if name.id.is_empty() => {
+                    Err(anyhow!(Newcomer::problem_and_remedy()))
+                }
                 Run::OnCluster(client, name, span) => {
                     let id = name.id.parse().map_err(anyhow::Error::msg)?;
                     Ok((Recording::open(client.recording_store(id)).await?, *span))

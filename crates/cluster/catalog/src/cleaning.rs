@@ -81,7 +81,7 @@ impl Catalog {
         for name in self.kept_folders().await? {
             findings.note(name, self.release_kept(name).await.map(drop));
         }
-        self.age_waiting(idle_rounds_max).await?;
+        self.tidy_waiting().await?;
         self.remove_orphaned_derived().await?;
         self.forget_old_marks().await?;
         self.forget_old_revocations().await?;
@@ -107,6 +107,7 @@ impl Catalog {
     }
 
     async fn abandon(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
+        self.remember_abandoned(name, &folder.value).await?;
         if self.doom_unacknowledged(name, folder).await? {
             tracing::info!(upload = %name, "removing an abandoned upload");
             self.sweep(name).await?;

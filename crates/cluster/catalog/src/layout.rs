@@ -22,7 +22,7 @@
 //! pointers/UPLOAD/label, renewal             the number of the last of each that replaced another
 //! deleted/UPLOAD                             a tombstone, which says whether the upload had been saved
 //! tombstone-counts/USER                      how many of a user's uploads are gone
-//! waiting/UPLOAD                             a live run whose upload was refused
+//! waiting/UPLOAD                             a live run whose upload was refused, or abandoned with nothing saved
 //! marks/TIME-NUMBER                          what etcd must have, or else it has lost writes
 //! revocations/TOKEN.EXPIRY.TIME              a token that is revoked or signed out
 //! derived/RECORDING/...                      caches computed from a recording

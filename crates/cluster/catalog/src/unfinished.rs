@@ -52,6 +52,7 @@ impl Catalog {
     }
 
     async fn give_up(&self, name: UploadId, folder: &Seen<Folder>) -> Result<bool, Error> {
+        self.remember_abandoned(name, &folder.value).await?;
         if !self.doom_unacknowledged(name, folder).await? {
             return Ok(false);
         }

@@ -1,15 +1,17 @@
-//! Live runs whose uploads cannot begin, as under a quota or while the store is away.
+//! Live runs that have no folder: their uploads cannot begin, as under a quota, or were abandoned with nothing saved.
 //!
-//! Such a run has no folder, but its service is serving, and its spool will come. So it is a
-//! [newcomer](crate::Newcomer), until it has a folder or has not asked for as long as an upload may be idle.
+//! Such a run's service has served, and its spool may yet come. So it is a [newcomer](crate::Newcomer) until it
+//! has saved something, or somebody [dismisses](Catalog::dismiss) it. No length of silence ends that.
+//!
+//! Only so many of a user's runs are listed. One more entry stands for all the others.
 
 use contrail_etcd::TxnOp;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{FOLDERS_PER_PAGE, Seen, Stage, WAITING, absent, encode, put};
-use crate::{Catalog, Error, Label, UploadId, layout};
+use crate::state::{FOLDERS_PER_PAGE, Folder, Seen, WAITING, absent, encode, put};
+use crate::{Catalog, Error, Label, UploadId, User, layout};
 
 /// No quota counts them. Runs that ask at once can pass this by their number.
 const RUNS_PER_USER_MAX: usize = 256;
@@ -21,8 +23,12 @@ pub(crate) struct WaitingRun {
     /// The ID that its upload will have, if its sender has a key.
     pub(crate) id: UploadId,
     pub(crate) label: Label,
-    /// The cleaner's rounds since it last asked.
-    idle_rounds: u32,
+    /// See [`Catalog::note_end`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) over_by: Option<u64>,
+    /// It stands for all of its user's runs that found no room in the list, whatever their names and times.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) stands_for_others: bool,
     /// Whether the store has had it too.
     is_stored: bool,
 }
@@ -31,7 +37,15 @@ impl WaitingRun {
     pub(crate) fn new(label: &Label, key: Option<&str>) -> WaitingRun {
         let start = format!("{} {}", label.started(), label.name);
         let id = UploadId::of_key(&label.owner, key.unwrap_or(&start));
-        WaitingRun { id, label: label.clone(), idle_rounds: 0, is_stored: false }
+        let (label, over_by) = (label.clone(), None);
+        WaitingRun { id, label, over_by, stands_for_others: false, is_stored: false }
+    }
+
+    fn for_others_of(owner: &str) -> WaitingRun {
+        let (name, started_unix_milliseconds) = (format!("other runs of {owner}"), Some(0));
+        let label =
+            Label { name, owner: owner.into(), started_unix_milliseconds, ..Label::default() };
+        WaitingRun { stands_for_others: true, ..WaitingRun::new(&label, None) }
     }
 
     fn key(&self) -> String {
@@ -52,14 +66,16 @@ impl Catalog {
     ) -> Result<UploadId, Error> {
         self.enter_waiting(run).await?;
         let outcome = begin.await;
-        match &outcome {
-            Ok(_) => self.forget_waiting(run).await?,
-            Err(Error::Store(_) | Error::Etcd(_) | Error::NotDurable(_)) => {}
-            Err(_) => {
-                if let Err(error) = self.store_waiting(run).await {
-                    tracing::debug!(%error, "only etcd knows of a refused run until it asks again");
-                }
+        let remembered = match &outcome {
+            Ok(_) => return self.forget_waiting(run).await.and(outcome),
+            // The reply must not wait for the store again. The cleaner stores the entry later.
+            Err(Error::Store(_) | Error::Etcd(_) | Error::NotDurable(_)) => {
+                self.enter_run_or_others(run).await.map(drop)
             }
+            Err(_) => self.remember_waiting(run).await,
+        };
+        if let Err(error) = remembered {
+            tracing::debug!(%error, "the store does not know of a refused run yet");
         }
         outcome
     }
@@ -90,19 +106,53 @@ impl Catalog {
         Ok(())
     }
 
-    /// The cleaner's part.
-    pub(crate) async fn age_waiting(&self, idle_rounds_max: u32) -> Result<(), Error> {
-        for run in self.waiting_runs().await? {
-            // A late copy of a request may have entered it again.
-            let has_begun =
-                self.folder(run.value.id).await?.is_some_and(|it| it.value.stage != Stage::Doomed);
-            if has_begun || run.value.idle_rounds >= idle_rounds_max {
-                self.remove(vec![run.value.id.waiting_notice()]).await?;
-                self.change([run.unchanged()], [run.remove()]).await?;
-            } else {
-                let older =
-                    WaitingRun { idle_rounds: run.value.idle_rounds + 1, ..run.value.clone() };
-                self.change([run.unchanged()], [put(older.key(), &older)]).await?;
+    /// Call it before an open folder is given up. If that then stays, the folder hides the entry.
+    pub(crate) async fn remember_abandoned(
+        &self,
+        id: UploadId,
+        folder: &Folder,
+    ) -> Result<(), Error> {
+        if !folder.is_spooled {
+            return Ok(());
+        }
+        let run =
+            WaitingRun { id, over_by: folder.over_by, ..WaitingRun::new(&folder.label, None) };
+        self.remember_waiting(&run).await
+    }
+
+    /// Ends the doubt about a run that has saved nothing. Its recorder raises it again if it is still alive.
+    pub async fn dismiss(&self, id: UploadId, user: &User) -> Result<(), Error> {
+        let check = |label: &Label| match user.may_change(label) {
+            true => Ok(()),
+            false => Err(Error::NotOwner(label.owner.clone())),
+        };
+        if let Some(folder) =
+            self.folder(id).await?.filter(|it| it.value.stage.is_open() && it.value.is_spooled)
+        {
+            check(&folder.value.label)?;
+            if !(self.doom_unacknowledged(id, &folder).await? && self.bury(id).await?) {
+                return Err(Error::Contended);
+            }
+        }
+        for run in self.waiting_runs().await?.iter().filter(|run| run.value.id == id) {
+            check(&run.value.label)?;
+            self.forget_waiting(&run.value).await?;
+        }
+        self.leave_mark().await
+    }
+
+    /// The cleaner's part: forgets the runs that have saved since, and stores those that only etcd has.
+    pub(crate) async fn tidy_waiting(&self) -> Result<(), Error> {
+        let runs = self.waiting_runs().await?;
+        let folders = if runs.is_empty() { Default::default() } else { self.folders().await? };
+        for Seen { value: run, .. } in runs {
+            let mut claims = folders.iter().filter_map(|(name, folder)| folder.value.entry(*name));
+            let is_saved =
+                claims.any(|claim| claim.folder == run.id || claim.is_run_of(&run.label));
+            if is_saved || self.is_deleted_claim(run.id).await? {
+                self.forget_waiting(&run).await?;
+            } else if !run.is_stored {
+                self.store_waiting(&run).await?;
             }
         }
         Ok(())
@@ -116,22 +166,34 @@ impl Catalog {
         self.change([], [TxnOp::delete(run.key(), None)]).await.map(drop)
     }
 
-    async fn enter_waiting(&self, run: &WaitingRun) -> Result<(), Error> {
-        if let Some(known) = self.find_waiting(run).await? {
-            if known.value.idle_rounds > 0 {
-                // It is stored again, since the cleaner may be removing it.
-                let heard = WaitingRun { idle_rounds: 0, is_stored: false, ..known.value };
-                self.change([], [put(run.key(), &heard)]).await?;
-            }
-            return Ok(());
+    /// Returns once the store knows of the run, by its name or as one of its user's others.
+    async fn remember_waiting(&self, run: &WaitingRun) -> Result<(), Error> {
+        self.store_waiting(&self.enter_run_or_others(run).await?).await
+    }
+
+    /// Gives the entry that stands for the run.
+    async fn enter_run_or_others(&self, run: &WaitingRun) -> Result<WaitingRun, Error> {
+        if self.enter_waiting(run).await? {
+            return Ok(run.clone());
+        }
+        let others = WaitingRun::for_others_of(&run.label.owner);
+        self.change([absent(&others.key())], [put(others.key(), &others)]).await?;
+        Ok(others)
+    }
+
+    /// False if the list has no room for the run.
+    async fn enter_waiting(&self, run: &WaitingRun) -> Result<bool, Error> {
+        if self.find_waiting(run).await?.is_some() {
+            return Ok(true);
         }
         let own = self.waiting_under(&run.users_prefix()).await?;
         let is_alike = |it: &Label| (&it.name, &it.tags) == (&run.label.name, &run.label.tags);
         let alike = own.iter().filter(|other| is_alike(&other.value.label)).count();
-        if own.len() < RUNS_PER_USER_MAX && alike < ALIKE_RUNS_MAX {
+        let has_room = own.len() < RUNS_PER_USER_MAX && alike < ALIKE_RUNS_MAX;
+        if has_room {
             self.change([absent(&run.key())], [put(run.key(), run)]).await?;
         }
-        Ok(())
+        Ok(has_room)
     }
 
     async fn store_waiting(&self, run: &WaitingRun) -> Result<(), Error> {

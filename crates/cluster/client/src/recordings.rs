@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_api::{
     ApiError, ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, ErrorCode, Heartbeat,
-    Idleness, KeepAlive, ManifestOptions, NewUpload, Readers, Rebuild, RecordingFilter,
+    Idleness, KeepAlive, ManifestOptions, NewUpload, Newcomer, Readers, Rebuild, RecordingFilter,
     RecordingList, RetentionAdvice, SavedRecording, Upload, UploadOptions,
 };
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
@@ -218,6 +218,18 @@ impl Client {
         let list: RecordingList =
             self.json(|node| node.request(Method::GET, "/v1/recordings").query(filter)).await?;
         Ok(list.recordings)
+    }
+
+    /// The runs that have begun, and have saved nothing.
+    pub async fn newcomers(&self) -> Result<Vec<Newcomer>, Error> {
+        let list: RecordingList =
+            self.json(|node| node.request(Method::GET, "/v1/recordings")).await?;
+        Ok(list.newcomers)
+    }
+
+    pub async fn dismiss(&self, newcomer: &Newcomer) -> Result<(), Error> {
+        let path = &format!("/v1/newcomers/{}", newcomer.claim);
+        self.exchange(|node| node.request(Method::DELETE, path), Response::bytes).await.map(drop)
     }
 
     pub async fn change_claim(

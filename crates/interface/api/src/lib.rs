@@ -37,7 +37,7 @@ pub use known_span::{
     Gaps, KnownSpan, Lifetime, Present, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,
 };
 pub use moment::{Moment, MomentError, times_between};
-pub use names::{Named, Readable, fits_pattern};
+pub use names::{Named, Readable, absent_names, fits_pattern};
 pub use number::{Big, parse_count};
 pub use policy::{POLICY_FOR_PEOPLE, PolicyNote, not_followed};
 pub use queries::{

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use contrail_recording::RecordingId;
 
+use crate::recordings::NAME_SUFFIX_DIGITS;
 use crate::{ApiError, ErrorCode, Moment, RecordingFilter, SavedRecording};
 
 /// The claims that a user may read, among which a name is resolved.
@@ -64,6 +65,22 @@ pub fn fits_pattern(pattern: &str, name: &str) -> bool {
         middle.split('*').try_fold(between, |left: &str, part| Some(left.split_once(part)?.1))
     };
     between.and_then(left).is_some()
+}
+
+/// The `expected` patterns that none of the `listed` names fits. An earlier run of a name counts too.
+pub fn absent_names<'a>(
+    expected: impl IntoIterator<Item = &'a str>,
+    listed: &[String],
+) -> Vec<&'a str> {
+    let is_suffix = |digits: &str| {
+        digits.len() == NAME_SUFFIX_DIGITS && digits.bytes().all(|it| it.is_ascii_hexdigit())
+    };
+    let fits = |pattern, name: &str| {
+        let requested = name.rsplit_once('~').filter(|(_, digits)| is_suffix(digits));
+        fits_pattern(pattern, name)
+            || requested.is_some_and(|(name, _)| fits_pattern(pattern, name))
+    };
+    expected.into_iter().filter(|pattern| !listed.iter().any(|name| fits(pattern, name))).collect()
 }
 
 fn by_name_or_id<'a>(

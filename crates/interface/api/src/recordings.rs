@@ -11,7 +11,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{Big, KnownSpan, Moment, MomentError, fits_pattern, times_between};
 
 /// A name that is taken gets so many of its claim's first digits.
-const NAME_SUFFIX_DIGITS: usize = 8;
+pub(crate) const NAME_SUFFIX_DIGITS: usize = 8;
 
 /// One user's claim on a saved recording. Several may have the same ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -156,6 +156,9 @@ pub struct Newcomer {
     pub started: Big,
     /// Its recorder is known to have been gone by this time.
     pub over_by: Option<Big>,
+    /// It stands for those of one user's runs that are too many to list, so it fits all names and labels.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stands_for_others: bool,
 }
 
 impl From<Vec<SavedRecording>> for RecordingList {
@@ -166,6 +169,12 @@ impl From<Vec<SavedRecording>> for RecordingList {
 
 impl Newcomer {
     pub const PROBLEM: &str = "it has begun, and has saved nothing that can be read yet";
+
+    /// The problem, and what to do about a run on a cluster that will never save.
+    pub fn problem_and_remedy() -> String {
+        let problem = Newcomer::PROBLEM;
+        format!("{problem}. If it never will, its owner can run `contrail recordings dismiss NAME`")
+    }
 
     /// When it may have had events.
     pub fn times(&self) -> Range {
@@ -426,7 +435,8 @@ impl RecordingFilter {
     pub fn fits_newcomer(&self, newcomer: &Newcomer) -> bool {
         self.id.is_none()
             && self.of.as_ref().is_none_or(|name| *name == newcomer.name)
-            && self.fits_names_and_labels(&[&newcomer.name], &newcomer.labels)
+            && (newcomer.stands_for_others
+                || self.fits_names_and_labels(&[&newcomer.name], &newcomer.labels))
             && newcomer.times().overlaps(self.times())
     }
 

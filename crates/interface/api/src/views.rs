@@ -130,6 +130,9 @@ pub struct ManyEventsSearch {
     pub names: Option<String>,
     /// `KEY=VALUE`, or several with commas between them.
     pub labels: Option<String>,
+    /// Names or patterns, with commas between them. The first page fails as `unknown_recording` unless each
+    /// fits a recording that is to be searched.
+    pub expect: Option<String>,
     /// The earliest time, with its date.
     pub from: Option<Moment>,
     /// The latest time, with its date.

@@ -3,7 +3,7 @@
 use std::iter::Peekable;
 
 use anyhow::{anyhow, ensure};
-use contrail_api::{EventSearch, Gaps, KeptFrom, RecordingFilter, unix_nanoseconds};
+use contrail_api::{EventSearch, Gaps, KeptFrom, RecordingFilter, absent_names, unix_nanoseconds};
 use contrail_machine::Event;
 use contrail_query::{Range, RunSet, Term};
 use contrail_recording::{Ending, EventBytes, Hit, Legend, Needle, Outline, Recording, Side};
@@ -43,6 +43,9 @@ pub(crate) struct Arguments {
     outputs: Option<Range>,
     #[command(flatten)]
     labels: Labels,
+    /// With a pattern: fail unless a recording of each of these names is among those that are searched
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    expect: Vec<String>,
     #[command(flatten)]
     search: Search,
     #[command(flatten)]
@@ -106,7 +109,7 @@ struct Searched {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { target, inputs, outputs, labels, search, filter, style } = arguments;
+    let Arguments { target, inputs, outputs, labels, expect, search, filter, style } = arguments;
     let both = (inputs.is_none() && outputs.is_none()).then_some(Range::ALL);
     let sides = [(Side::Inputs, inputs.or(both)), (Side::Outputs, outputs.or(both))];
     let wanted = Wanted { sides, search: search.filter()?, request: search.request(), filter };
@@ -118,9 +121,12 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let filter = RecordingFilter::of_runs(Some(target.as_typed()), labels.joined(), from, to);
         let filter = filter.map_err(|problem| bad_input(anyhow!(problem)))?;
         let (runs, now) = target.runs(&labels, &filter).await?;
-        return search_many(&runs, until(now, filter.times()), &wanted, printer).await;
+        return search_many(&runs, &expect, until(now, filter.times()), &wanted, printer).await;
     }
     labels.expect_none()?;
+    if !expect.is_empty() {
+        return Err(bad_input(anyhow!("--expect needs a pattern of names, such as 'shop-*'")));
+    }
     let recording = target.open().await?;
     for (side, numbers) in sides {
         if let Some(expiry) = numbers.and_then(|it| recording.start().expiry_of(side, it.last)) {
@@ -144,9 +150,10 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     check_peers_known(printer.unknown_peers)
 }
 
-/// A recording that cannot be searched does not stop the others, but the command fails in the end.
+/// A recording that is absent, lacks time or cannot be searched does not stop the others, but the command fails in the end.
 async fn search_many(
     runs: &[Run],
+    expected: &[String],
     times: Range,
     wanted: &Wanted,
     mut printer: Printer,
@@ -178,8 +185,10 @@ async fn search_many(
         .iter()
         .filter(|it| it.searched && it.gaps.is_empty() && it.unknown_peers == 0)
         .count();
-    let complete = searched == outcomes.len();
-    printer.end(&json!({"complete": complete, "recordings": outcomes}))?;
+    let listed = Vec::from_iter(runs.iter().map(Run::name));
+    let absent = absent_names(expected.iter().map(String::as_str), &listed);
+    let complete = searched == outcomes.len() && absent.is_empty();
+    printer.end(&json!({"complete": complete, "recordings": outcomes, "absent": absent}))?;
     for Searched { name, gaps, kept_from, error, .. } in &outcomes {
         let notes = [
             error.as_ref().map(|error| format!("{name} was NOT searched: {error}")),
@@ -191,6 +200,15 @@ async fn search_many(
     say!("Searched {searched} of {} in full.", counted(outcomes.len() as u64, "recording"));
     ensure!(outcomes.iter().all(|it| it.error.is_none()), "some recordings could not be searched");
     check_peers_known(printer.unknown_peers)?;
+    ensure!(
+        absent.is_empty(),
+        "these are expected, but are not among the recordings that fit: {}",
+        absent.join(", ")
+    );
+    ensure!(
+        outcomes.iter().all(|it| it.gaps.is_empty()),
+        "some runs lack a part of the wanted time; ask again later, or leave it out with --from or --to"
+    );
     Ok(())
 }
 

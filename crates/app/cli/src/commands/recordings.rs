@@ -1,13 +1,16 @@
 //! `contrail recordings`
 
-use anyhow::ensure;
+use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
-use contrail_api::{ClaimChange, Follower, Moment, Rebuild, RecordingList, SavedRecording};
+use contrail_api::{
+    ClaimChange, Follower, Moment, Rebuild, RecordingList, SavedRecording, fits_pattern,
+};
+use contrail_client::Client;
 use contrail_machine::Time;
 use indicatif::HumanCount;
 
 use super::link::describe_follower;
-use crate::{cluster, cluster::Cluster, output, progress, values, words};
+use crate::{cluster, cluster::Cluster, exit::bad_input, output, progress, values, words};
 
 /// As much of an ID as a list shows. Any command takes the start of an ID for the whole.
 const SHOWN_DIGITS: usize = 12;
@@ -35,6 +38,11 @@ enum Action {
     Delete {
         /// The name of one claim; or an ID or its start, if that fits only one of your own
         recording: String,
+    },
+    /// Give up the runs of a name that have saved nothing, so that searches and flows can be complete again
+    Dismiss {
+        /// As a search names it, or a pattern with `*`
+        name: String,
     },
     /// Replace the list of those who may read a recording, besides its owner and administrators
     Share {
@@ -104,6 +112,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 false => output::line(format!("Deleted {id}.")),
             }
         }
+        Some(Action::Dismiss { name }) => dismiss(&client, &name, json).await,
         Some(Action::Share { recording, readers }) => {
             let (id, choice, _) = cluster::find_claim(&client, &recording).await?;
             print(client.set_readers(id, &choice, &readers).await?, json)
@@ -116,6 +125,29 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             Ok(())
         }
     }
+}
+
+async fn dismiss(client: &Client, pattern: &str, json: bool) -> anyhow::Result<()> {
+    let mut runs = client.newcomers().await?;
+    runs.retain(|run| fits_pattern(pattern, &run.name));
+    if runs.is_empty() {
+        return Err(bad_input(anyhow!("no run that has saved nothing is named {pattern}")));
+    }
+    // Another user's run of the same name must not keep the user's own from being dismissed.
+    let (mut dismissed, mut outcome) = (Vec::new(), Ok(()));
+    for run in runs {
+        match client.dismiss(&run).await {
+            Ok(()) => dismissed.push(run),
+            Err(error) => outcome = Err(error).context(format!("cannot dismiss {}", run.name)),
+        }
+    }
+    match json {
+        true => output::json(&serde_json::json!({"dismissed": dismissed}))?,
+        false => {
+            output::line(format!("Dismissed {}.", words::counted(dismissed.len() as u64, "run")))?
+        }
+    }
+    outcome
 }
 
 /// Draws a bar on a terminal, and otherwise prints a line for each step.

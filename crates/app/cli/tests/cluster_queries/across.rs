@@ -245,6 +245,9 @@ async fn the_commands_choose_recordings_by_name_label_and_time() {
     assert_eq!(names(&found["events"], "recording_name"), ["shop-0", "shop-1", "shop-1"]);
     assert_eq!(site.run("events * --from 2026-03-03", "").await.status.code(), Some(2));
     assert_eq!(searched(&site.client, "labels=tier=front&to=2026-03-02").await.len(), 2);
+    assert_eq!(searched(&site.client, "labels=tier=front&expect=shop-0,shop-1").await.len(), 2);
+    let lacking = get(&site.client, "/v1/events?labels=tier=front&expect=shop-0,shop-2").await;
+    assert_eq!(code(lacking), ErrorCode::UnknownRecording);
 
     let back = "sources shop-0 --output 0- --text 9999 --across --json";
     let undeclared = site.run(back, "").await;
@@ -353,4 +356,7 @@ async fn a_run_whose_saves_lag_makes_a_flow_incomplete_and_one_that_is_idle_does
     assert_eq!((search.status.code(), &found["complete"]), (Some(1), &false.into()));
     let page: ManyEventsPage = json(&site.client, "/v1/events?names=new*").await;
     assert_eq!((&*page.recording.unwrap().name, page.failure.is_some()), ("new", true));
+    site.ok("recordings dismiss new", "").await;
+    eventually("the flow is complete again", is_whole).await;
+    assert_eq!(site.run("recordings dismiss new", "").await.status.code(), Some(2));
 }

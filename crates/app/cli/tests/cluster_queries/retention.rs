@@ -240,8 +240,9 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
         let refusal = String::from_utf8(site.run(&format!("info {expired}"), "").await.stderr);
         assert!(refusal.as_ref().unwrap().contains("may have expired"), "{refusal:?}");
     }
-    let search = site.ok(&format!("events rout* --to {began_at} --json"), "").await;
-    let search: Value = serde_json::from_str(&search).unwrap();
+    let search = site.run(&format!("events rout* --to {began_at} --json"), "").await;
+    assert_eq!(search.status.code(), Some(1), "the wanted time has expired");
+    let search: Value = serde_json::from_slice(&search.stdout).unwrap();
     assert_eq!(search["recordings"][0]["kept_from"], facts["kept_from"]);
     check_views(&site, &facts["kept_from"]).await;
 

@@ -120,6 +120,13 @@ fn a_pattern_searches_every_folder_and_says_which_it_has_not() {
         (json!([true, false, false]), &false.into())
     );
 
+    folder.ok(&format!("{search} --expect shop-gateway,shop-pricing"));
+    let lacking =
+        folder.fails(&format!("{search} --expect shop-gateway,store"), 1, &["fit: store"]);
+    let lacking: Value = serde_json::from_str(&lacking).unwrap();
+    assert_eq!((&lacking["complete"], &lacking["absent"]), (&false.into(), &json!(["store"])));
+    folder.fails("contrail events store --expect store", 2, &["needs a pattern"]);
+
     folder.ok("rm shop-gateway/chunks/*");
     let rest: Value =
         serde_json::from_str(&folder.fails(search, 1, &["shop-gateway was NOT searched"])).unwrap();
@@ -145,4 +152,18 @@ fn a_folder_is_named_before_its_first_length_and_searched_once_its_recorder_is_k
     assert!(found["complete"] == false || found["events"][0].is_object(), "{found}");
     drop(recorder);
     assert_eq!(search()["events"][0]["recording_name"], "shop-young");
+}
+
+#[test]
+fn a_search_that_lacks_unsaved_time_fails() {
+    let (folder, mut system) = (Folder::new(), System::with_services(1));
+    system.accept(0, "192.0.2.1:4000");
+    let Guest { elf, traffic } = system.guests().remove(0);
+    folder.write("guest.elf", elf);
+    // A message that breaks off leaves the run unfinished.
+    folder.write("traffic.bin", [&traffic[..], &[0]].concat());
+    folder.run("contrail record guest.elf --traffic traffic.bin --continuous --out shop");
+    let search = "contrail events 'sho*' --contains card";
+    folder.fails(search, 1, &["is saved only up to", "lack a part of the wanted time"]);
+    folder.ok(&format!("{search} --to 2026-03-01"));
 }

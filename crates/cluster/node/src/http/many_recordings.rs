@@ -5,7 +5,7 @@ use axum::{Extension, Json};
 use contrail_api::{
     ApiError, ErrorCode, EventPage, EventSearch, Excerpt, KnownSpan, ManyEventsPage,
     ManyEventsSearch, Newcomer, Present, RecordingFilter, RecordingList, RecordingName,
-    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,
+    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, absent_names, unix_nanoseconds,
 };
 use contrail_query::Range;
 use utoipa_axum::routes;
@@ -39,7 +39,8 @@ pub(super) fn routes() -> SharedRoutes {
 
 /// Finds events in every recording that the caller may read and that fits. Each page is about one
 /// recording. Nothing is known to be absent until a page has no `next`, and none has had a `failure`,
-/// an `expired_before` or an `unsaved_after`. The first page waits up to 10 s for live runs to save.
+/// an `expired_before` or an `unsaved_after`. That covers only the recordings that the pages name.
+/// The first page waits up to 10 s for live runs to save.
 #[utoipa::path(get, path = "/v1/events", tag = "views", params(ManyEventsSearch),
     responses((status = OK, body = ManyEventsPage), (status = "default", body = ApiError)))]
 async fn search_many_recordings(
@@ -48,7 +49,7 @@ async fn search_many_recordings(
     Extension(audit): Extension<AuditNote>,
     Parameters(request): Parameters<ManyEventsSearch>,
 ) -> Result<Json<ManyEventsPage>, ApiError> {
-    let ManyEventsSearch { names, labels, from, to, start, .. } = request.clone();
+    let ManyEventsSearch { names, labels, expect, from, to, start, .. } = request.clone();
     let filter = RecordingFilter::of_runs(names, labels, from, to).map_err(malformed)?;
     let first_page = Cursor { asked_at: unix_nanoseconds(), place: "", instruction: 0 };
     let Cursor { asked_at, place, instruction } =
@@ -68,6 +69,9 @@ async fn search_many_recordings(
         }
         tokio::time::sleep(SAVES_POLL_PERIOD).await;
     };
+    if let Some(expected) = expect.filter(|_| start.is_none()) {
+        check_expected(&expected, &runs)?;
+    }
     let times = Range { last: filter.times().last.min(asked_at), ..filter.times() };
     let runs = &runs[runs.partition_point(|run| *run.place < *place)..];
     let Some((run, later)) = runs.split_first() else { return Ok(Json::default()) };
@@ -83,7 +87,8 @@ async fn search_many_recordings(
         },
     );
     if claim.id.is_empty() {
-        let failure = Some(ApiError::new(ErrorCode::UnknownRecording, Newcomer::PROBLEM));
+        let failure =
+            Some(ApiError::new(ErrorCode::UnknownRecording, Newcomer::problem_and_remedy()));
         return Ok(Json(ManyEventsPage { failure, ..last_page }));
     }
 
@@ -129,6 +134,20 @@ fn runs_among(list: RecordingList, filter: &RecordingFilter) -> Result<Vec<Liste
     }
     runs.sort_by(|one, other| one.place.cmp(&other.place));
     Ok(runs)
+}
+
+fn check_expected(expected: &str, runs: &[Listed]) -> Result<(), ApiError> {
+    let listed = Vec::from_iter(runs.iter().map(|run| run.name.name.clone()));
+    let expected = expected.split(',').map(str::trim).filter(|name| !name.is_empty());
+    let absent = absent_names(expected, &listed);
+    if absent.is_empty() {
+        return Ok(());
+    }
+    let reason = format!(
+        "these are expected, but are not among the recordings that fit: {}",
+        absent.join(", ")
+    );
+    Err(ApiError::new(ErrorCode::UnknownRecording, reason))
 }
 
 fn parse_cursor(cursor: &str) -> Result<Cursor<'_>, ApiError> {

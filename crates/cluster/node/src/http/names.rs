@@ -59,6 +59,7 @@ pub(super) async fn all_runs(
         labels: newcomer.label.tags,
         started: nanoseconds(newcomer.started_unix_milliseconds),
         over_by: newcomer.over_by.map(Big),
+        stands_for_others: newcomer.stands_for_others,
     });
     let is_unsaved = |it: &Newcomer| recordings.iter().all(|saved| saved.claim != it.claim);
     Ok(RecordingList { newcomers: newcomers.filter(is_unsaved).collect(), recordings })

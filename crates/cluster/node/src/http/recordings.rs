@@ -73,6 +73,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(choose_claim))
         .routes(routes!(delete_recording, change_recording))
         .routes(routes!(set_readers))
+        .routes(routes!(dismiss_newcomer))
         .routes(routes!(rebuild_catalog, begin_rebuild, view_rebuild))
 }
 
@@ -287,6 +288,21 @@ async fn describe_recording(
     Path(id): Path<String>,
 ) -> Result<Json<SavedRecording>, ApiError> {
     Ok(Json(service.describe(&token, parse("recording ID", &id)?).await?))
+}
+
+/// Gives up a run that has saved nothing, so that it no longer keeps searches and flows incomplete. For its
+/// owner, and for administrators. A recorder that is still alive loses nothing, and is listed again.
+#[utoipa::path(delete, path = "/v1/newcomers/{claim}", tag = "recordings",
+    params(("claim" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn dismiss_newcomer(
+    State(node): State<Arc<Node>>,
+    caller: Caller,
+    Path(claim): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    node.check_etcd(EtcdCheck::Fresh).await?;
+    node.storage.catalog.dismiss(parse("claim", &claim)?, &user(caller)).await.map_err(refusal)?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Gives up one claim on a recording, which goes with its last claim. That is refused while a query runs
