@@ -25,6 +25,7 @@
 //! waiting/UPLOAD                             a live run whose upload was refused, or abandoned with nothing saved
 //! marks/TIME-NUMBER                          what etcd must have, or else it has lost writes
 //! revocations/TOKEN.EXPIRY.TIME              a token that is revoked or signed out
+//! flow-scopes/QUERY                          the recordings that a flow may have looked into
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```
 
@@ -50,6 +51,7 @@ pub(crate) const DOUBT_SUFFIX: &str = ".doubted";
 pub(crate) const MARKS: &str = "marks";
 pub(crate) const REVOCATIONS: &str = "revocations";
 pub(crate) const TOMBSTONE_COUNTS: &str = "tombstone-counts";
+pub(crate) const FLOW_SCOPES: &str = "flow-scopes";
 pub(crate) const WAITING: &str = "waiting";
 const END_PREFIX: &str = "over-";
 /// It sorts before a single dash and an ID.

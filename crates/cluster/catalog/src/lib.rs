@@ -55,6 +55,7 @@ mod derived;
 mod emptying;
 mod error;
 mod expired_ids;
+mod flow_scopes;
 mod fresh;
 mod growing;
 mod identities;

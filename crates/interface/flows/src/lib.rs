@@ -169,6 +169,12 @@ impl Scope {
         Scope { inputs_asked: Some(inputs), ..self }
     }
 
+    /// A copy of bounded size, which is good only for [`Scope::first_query`] and [`Scope::policy`].
+    pub fn abridged(&self) -> Scope {
+        let (services, newcomers, outside) = (self.services[..1].to_vec(), Vec::new(), Vec::new());
+        Scope { services, newcomers, outside, ..*self }
+    }
+
     /// What [`follow`] begins with, for a user's query.
     pub fn first_query(&self, mut query: Query) -> Result<Query, Error> {
         if query.grain != Grain::Byte {

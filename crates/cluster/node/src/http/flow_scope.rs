@@ -108,7 +108,8 @@ async fn widen(
     let checks = stream::iter(used).map(|id| service.authorize(token, Subject::Recording(id)));
     checks.buffer_unordered(CHECKS_AT_ONCE).count().await;
     let claims = scope.recordings().map(|id| parse("claim", held[&id]));
-    let across = SavedAcross { claims: claims.collect::<Result<_, _>>()?, asked, scope };
+    let claims = claims.collect::<Result<_, _>>()?;
+    let across = SavedAcross::new(asked, scope, claims);
     Ok(Question { query, across: Some(Arc::new(across)), ..question })
 }
 

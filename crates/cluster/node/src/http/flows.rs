@@ -173,13 +173,16 @@ impl FlowReader<'_> {
 
     /// For what a query that is done tells of its work. It does nothing unless that goes across services.
     pub(super) async fn check_rights(&self, id: QueryId) -> Result<(), ApiError> {
-        let Some(across) = self.service.across_of(id).await? else { return Ok(()) };
-        let flow = match self.await_blocks(id).await {
-            // Its status is then the only place that can say why.
-            Err(error) if error.code == ErrorCode::AnswerLost => return Ok(()),
-            blocks => parse_flow(across.clone(), blocks?).await?.0,
+        let check = async {
+            let Some(across) = self.service.across_of(id).await? else { return Ok(()) };
+            let flow = parse_flow(across.clone(), self.await_blocks(id).await?).await?.0;
+            self.confirm_rights(&across, &flow.recordings[1..]).await
         };
-        self.confirm_rights(&across, &flow.recordings[1..]).await
+        match check.await {
+            // Its status is then the only place that can say why.
+            Err(error) if error.code == ErrorCode::AnswerLost => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Checks the right to each, and gives it its present name. Returns those that are gone.

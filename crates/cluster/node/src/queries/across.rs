@@ -4,6 +4,9 @@
 //! [later steps](super::flow_steps) of the engine, and stores the whole [`Flow`](contrail_flows::Flow) as the answer. A
 //! successor begins again, but finds the [steps that were kept](super::kept_steps). The recordings that may take
 //! part were fixed at its submission, so every attempt finds the same.
+//!
+//! Their list can have hundreds of kilobytes, so etcd has it only while the flow runs. The coordinator stores it
+//! together with the answer, and the record of a flow that has ended is [abridged](SavedAcross::for_record_in).
 
 use std::sync::{Arc, Mutex};
 
@@ -25,10 +28,12 @@ use super::flow_steps::{FlowSteps, Step};
 use super::kept_steps::{KeptSteps, Take};
 use super::query_store::{Ownership, idempotency_key};
 use super::reads::Place;
-use super::record::{Question, Record, key_conflict, new_id};
+use super::record::{Job, Question, Record, key_conflict, new_id};
+use super::state::State;
 use super::work::Stop;
 use crate::interest::Interest;
 use crate::quota::Permit;
+use crate::stored::{encode, unavailable};
 
 const STEPS_AT_ONCE: usize = 4;
 /// A smaller flow takes no more than any query's coordinator may.
@@ -43,6 +48,20 @@ pub(crate) struct SavedAcross {
     /// the flow once a length has expired.
     #[serde(default)]
     pub(crate) claims: Vec<UploadId>,
+    #[serde(default)]
+    scope_place: ScopePlace,
+}
+
+/// Where a flow's whole scope and claims are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ScopePlace {
+    /// For good. That is how flows were saved up to 0.3.0.
+    #[default]
+    Record,
+    RecordUntilItEnds,
+    /// The record has only an abridged scope. A flow that has failed needs no more, and has stored none.
+    Store,
 }
 
 struct ClusterSite {
@@ -63,6 +82,24 @@ struct ClusterSite {
 }
 
 impl SavedAcross {
+    pub(crate) fn new(asked: Across, scope: Scope, claims: Vec<UploadId>) -> SavedAcross {
+        SavedAcross { asked, scope, claims, scope_place: ScopePlace::RecordUntilItEnds }
+    }
+
+    /// What a record in this state keeps.
+    pub(super) fn for_record_in(self: &Arc<Self>, state: &State) -> Arc<SavedAcross> {
+        let may_run = state.needs_coordinator() || state.is_owed();
+        if may_run || self.scope_place != ScopePlace::RecordUntilItEnds {
+            return self.clone();
+        }
+        let (asked, scope) = (self.asked.clone(), self.scope.abridged());
+        Arc::new(SavedAcross { asked, scope, claims: Vec::new(), scope_place: ScopePlace::Store })
+    }
+
+    pub(super) fn is_abridged(&self) -> bool {
+        self.scope_place == ScopePlace::Store
+    }
+
     pub(crate) fn claim_on(&self, recording: RecordingId) -> Option<UploadId> {
         self.claims.get(self.scope.recordings().position(|id| id == recording)?).copied()
     }
@@ -81,7 +118,35 @@ impl Queries {
         if !self.origin(id).await?.is_across {
             return Ok(None);
         }
-        Ok(self.query_store.read(id).await?.record.across().cloned())
+        let mut record = self.query_store.read(id).await?.record;
+        if !matches!(record.state, State::Failed(..)) {
+            self.load_scope(id, &mut record).await?;
+        }
+        Ok(record.across().cloned())
+    }
+
+    /// Gives the record its whole scope, if it is that of a flow which is done.
+    pub(super) async fn load_scope(
+        &self,
+        id: QueryId,
+        record: &mut Record,
+    ) -> Result<(), ApiError> {
+        if let Job::Query(Question { across: Some(across), .. }) = &mut record.job
+            && across.is_abridged()
+        {
+            let stored = self.parts.catalog.flow_scope(id).await.map_err(unavailable)?;
+            let whole = stored.and_then(|stored| serde_json::from_slice(&stored).ok());
+            let reason = "the store has lost the list of the flow's recordings; ask again";
+            *across = whole.ok_or_else(|| ApiError::new(ErrorCode::AnswerLost, reason))?;
+        }
+        Ok(())
+    }
+
+    /// It must have succeeded before a flow ends as done.
+    pub(super) async fn store_scope(&self, id: QueryId, across: &SavedAcross) -> Result<(), Stop> {
+        let outcome = self.parts.catalog.store_flow_scope(id, &encode(across)).await;
+        outcome
+            .map_err(|error| Stop::TransientFailure(ApiError::new(ErrorCode::StoreFailed, error)))
     }
 
     /// The reply to a request for a flow, if its key has made a query already. `question` has no scope yet.

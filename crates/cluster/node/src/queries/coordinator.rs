@@ -133,13 +133,16 @@ impl Coordinator {
             may_promise_early: true,
         };
         let work = async {
-            if question.across.is_none() {
+            let Some(across) = &question.across else {
                 return self.write_rows(&question, run, destination).await;
-            }
+            };
             let run = self.begin(run).await?;
             let writer = destination.writer;
             let summary = queries.write_flow(&self.ownership, &attempt, run, writer).await?;
-            self.work().store(summary, writer, &attempt, true).await
+            let work = self.work();
+            let answer = work.store(summary, writer, &attempt, true);
+            let (product, scope) = tokio::join!(answer, queries.store_scope(id, across));
+            product.and_then(|product| scope.map(|()| product))
         };
         match self.supervise(work).await {
             Ok(Product::Stored { summary, index }) => {

@@ -133,16 +133,26 @@ fn widest_flow() -> Record {
     let scope =
         Scope::new(direction, Policy::Data, Range::ALL, service(RECORDING), others).unwrap();
     let asked = Across::new(direction);
-    let across = Some(SavedAcross { asked, scope, claims: Vec::new() }.into());
+    let across = Some(SavedAcross::new(asked, scope, Vec::new()).into());
     let job = Job::Query(Question { across, ..Question::new(RECORDING, Query::default()) });
     Record::new("ann".into(), idempotency_key("ann", b"key"), job)
 }
 
 async fn enter_lengths(etcd: &Etcd, numbers: std::ops::Range<u32>) {
     let enter = |id| TxnOp::put(format!("/contrail/catalog/lengths/{id}/0"), "", None);
-    for batch in Vec::from_iter(numbers.map(length).map(enter)).chunks(128) {
+    for batch in Vec::from_iter(numbers.map(length).map(enter)).chunks(100) {
         etcd.txn(Txn::new().and_then(batch)).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_widest_flow_is_no_large_query_and_leaves_a_small_record() {
+    let (bench, record) = (Bench::start().await, widest_flow());
+    enter_lengths(&bench.etcd, 0..999).await;
+    assert!(bench.query_store.preconditions(&record).await.unwrap().large_queries.is_none());
+    bench.finish(&bench.save(record).await.unwrap()).await;
+    let saved = bench.etcd.list("/contrail/queries/").await.unwrap();
+    assert!(saved[0].value().len() < 2000, "it has {} bytes", saved[0].value().len());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -166,10 +166,16 @@ impl Queries {
                 return Some(snapshot);
             }
             let part_store = self.part_store(id);
+            let delete = async {
+                if snapshot.record.across().is_some() {
+                    self.parts.catalog.delete_flow_scope(id).await.map_err(unavailable)?;
+                }
+                part_store.delete().await.map_err(unavailable)
+            };
             let outcome = tokio::select! {
                 biased;
                 () = self.parts.health.persists(&[HealthCondition::NoStore], Duration::ZERO) => return None,
-                outcome = part_store.delete() => outcome,
+                outcome = delete => outcome,
             };
             if let Err(error) = outcome {
                 tracing::warn!(query = %id, %error, "cannot expire the query yet");

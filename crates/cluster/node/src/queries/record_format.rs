@@ -122,7 +122,7 @@ impl From<Record> for StoredRecord {
                 Job::Query(_) => StoredKind::Flow,
                 Job::Link(_) => StoredKind::Link,
             },
-            across: record.across().cloned(),
+            across: record.across().map(|across| across.for_record_in(state)),
             recording: record.recording(),
             query: record.job.as_query(),
             cold: record.job.question().is_some_and(|question| question.cold),
@@ -159,12 +159,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_flow_that_never_stored_its_scope_keeps_it_in_its_record() {
+        let (direction, ids) = (Direction::Sinks, [7, 8].map(|byte| RecordingId([byte; 32])));
+        let [own, other] = ids.map(|id| Service::new(id, Range::ALL));
+        let scope = Scope::new(direction, Policy::Data, Range::ALL, own, [other]).unwrap();
+        let of_third_release = serde_json::json!({"asked": Across::new(direction), "scope": scope});
+        let across = Some(serde_json::from_value(of_third_release).unwrap());
+        let job = Job::Query(Question { across, ..Question::new(ids[0], Query::default()) });
+        let ended = Record::new("ann".into(), "key".into(), job).cancelled_by("ann", None).unwrap();
+        let read: Record = serde_json::from_value(serde_json::json!(ended)).unwrap();
+        assert_eq!(read.across().unwrap().scope, scope);
+    }
+
+    #[test]
     fn a_flow_is_read_under_both_of_its_stored_names() {
         let (recording, direction) = (RecordingId([7; 32]), Direction::Sinks);
         let service = Service::new(recording, Range::ALL);
         let scope = Scope::new(direction, Policy::Data, Range::ALL, service, []).unwrap();
         let asked = Across::new(direction);
-        let across = Some(SavedAcross { asked, scope, claims: Vec::new() }.into());
+        let across = Some(SavedAcross::new(asked, scope, Vec::new()).into());
         let job = Job::Query(Question { across, ..Question::new(recording, Query::default()) });
         let stored = serde_json::json!(Record::new("ann".into(), "key".into(), job.clone()));
         for text in [stored.to_string(), stored.to_string().replace("flow-2", "flow")] {

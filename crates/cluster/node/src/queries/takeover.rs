@@ -32,6 +32,7 @@ impl Queries {
         let Some(mut record) = saved.taken_by(roster.me()) else { return Ok(()) };
         // An etcd that has gone back shows jobs as running that have ended since.
         self.check_etcd().await?;
+        self.load_scope(id, &mut record).await?;
         if snapshot.owner.as_ref().is_some_and(|owner| !roster.is_dead(owner.peer.id)) {
             record.failures.add_distrusted();
         }

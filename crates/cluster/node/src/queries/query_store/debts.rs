@@ -36,5 +36,12 @@ impl QueryStore {
 
 /// For the transaction that ends a query. It keeps its recordings if its answer is owed, and else lets them go.
 pub(super) fn settle(id: QueryId, record: &Record) -> Vec<TxnOp> {
-    if record.state.is_owed() { pin(id, record) } else { unpin(id, &pinned_by(record)) }
+    if record.state.is_owed() {
+        pin(id, record)
+    } else if record.across().is_some_and(|across| across.is_abridged()) {
+        // The record no longer names them. Any that are still pinned are listed with the debts, for a reaper.
+        Vec::new()
+    } else {
+        unpin(id, &pinned_by(record))
+    }
 }

@@ -661,8 +661,9 @@ fn put_answer_size(id: QueryId, record: &Record, bytes: u64) -> TxnOp {
     TxnOp::put(key(&answer_sizes_prefix(&record.user), id), encode(&bytes), None)
 }
 
+/// Only what the user wrote counts.
 pub(super) fn is_large(record: &Record) -> bool {
-    let across_bytes = record.across().map_or(0, |across| encode(across).len());
+    let across_bytes = record.across().map_or(0, |across| encode(&across.asked).len());
     let question = record.job.question();
     question.is_some_and(|it| it.query.to_json().len() + across_bytes > SMALL_QUERY_BYTES)
 }
