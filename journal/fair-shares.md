@@ -29,3 +29,15 @@ fires only when the body is polled, and a body whose client does not read is nev
 **Stalls.** The watchdog counts its own checks rather than seconds, because fault tests and virtual machines pause whole processes, which must cost
 only time. We considered writing each submission to etcd before admitting it, so that nodes could refuse one that had stopped another. That is a third
 write for every query, and it would not protect workers; the client's rule and the quarantine of saved queries cost nothing until two nodes are silent.
+
+## Several greedy users
+
+Halving leaves nothing after about log2(capacity) greedy users: three for the four views, and twelve for the 2,048 connections. Waiters also raced for whatever was given back,
+so a user with twenty waiting requests won twenty times as often as a user with one.
+
+- **Pools that are waited for** now hand room to the waiting user who holds least. That alone would not do, since a greedy user who has just given a view back also holds nothing, and has older
+  waiters. So a user who is served goes to the back of the queue.
+- **Connections, requests and streams** can be held for as long as a client likes, so waiting would not help. Their last quarter goes only to users who hold one, or at most 1/256 of the pool.
+  It now takes 66 users to use up the connections. The price is that many equally busy users are refused from three quarters of a pool on.
+
+The test of the open bug demanded a free view beside three users who never give theirs back. No pool of four can promise that, and views do end. Its replacement has six users with twenty requests each.

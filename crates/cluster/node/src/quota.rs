@@ -2,7 +2,12 @@
 //!
 //! Every such thing comes from a [`FairPool`], whose rule is that a user may hold no more than stays
 //! free. So one user can take half of a pool, a second half of the rest, and so on, without anybody
-//! saying in advance how many users there are. `journal/fair-shares.md` has the alternatives.
+//! saying in advance how many users there are.
+//!
+//! A few greedy users could still fill a pool between them. So room that is given back goes to the
+//! waiting user who holds least. Nobody can wait for what is held as long as a client likes, such as a
+//! connection, so the last quarter of such a pool is kept for users who hold little.
+//! `journal/fair-shares.md` has the alternatives.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,7 +18,7 @@ use contrail_answers::{PartMemory, Reservation};
 use contrail_api::ApiError;
 use contrail_explain::{BORROWED_BYTES_MAX, MemoryPool};
 use contrail_settings::Limits;
-use tokio::sync::Notify;
+use tokio::sync::oneshot;
 
 use crate::memory::{EXPLANATIONS, MemoryPlan, VIEWS};
 use crate::stored::unavailable;
@@ -34,6 +39,8 @@ const RELAY_BYTES: u64 = 4 * MIB;
 const SPELLER_BYTES: u64 = MIB;
 /// How long a request that has no body waits for room before it is refused.
 const WAIT_MAX: Duration = Duration::from_secs(5);
+/// A user may take from a pool's reserve while holding at most this fraction of the pool.
+const SMALL_SHARE_DIVISOR: u64 = 256;
 
 /// One node's pools.
 #[derive(Debug)]
@@ -70,8 +77,9 @@ struct PoolState {
     /// Completes "no room for more".
     name: &'static str,
     capacity: u64,
+    /// The part of the capacity that is kept for users who hold little.
+    reserve: u64,
     usage: Mutex<Usage>,
-    released: Notify,
 }
 
 #[derive(Debug, Default)]
@@ -79,15 +87,29 @@ struct Usage {
     total: u64,
     /// Lists only those who hold something.
     by_user: HashMap<Arc<str>, u64>,
+    /// A user who is served goes to the back, so users who hold equally much take turns.
+    waiters: Vec<Waiter>,
+}
+
+#[derive(Debug)]
+struct Waiter {
+    holding: Arc<Holding>,
+    wanted: u64,
+    served: oneshot::Sender<()>,
+}
+
+#[derive(Debug)]
+struct Holding {
+    user: Arc<str>,
+    /// Changes only under the pool's lock.
+    amount: AtomicU64,
 }
 
 /// An amount that one user holds of one pool, until this is dropped.
 #[derive(Debug)]
 pub(crate) struct Permit {
     pool: FairPool,
-    user: Arc<str>,
-    /// Changes only under the pool's lock.
-    amount: AtomicU64,
+    holding: Arc<Holding>,
 }
 
 /// The memory of one results stream.
@@ -105,8 +127,8 @@ impl Quotas {
     pub(crate) fn new(memory: &MemoryPlan, limits: &Limits) -> Quotas {
         Quotas {
             client_timeout: Duration::from_secs(limits.client_timeout_seconds),
-            connections: FairPool::new("connections", CONNECTIONS),
-            requests: FairPool::new("requests", memory.requests / REQUEST_BYTES),
+            connections: FairPool::with_reserve("connections", CONNECTIONS),
+            requests: FairPool::with_reserve("requests", memory.requests / REQUEST_BYTES),
             views: FairPool::new("views", VIEWS),
             inspections: FairPool::new("views that replay", INSPECTIONS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
@@ -114,7 +136,7 @@ impl Quotas {
             lists: FairPool::new("lists", LISTS),
             bodies: FairPool::new("transfers", memory.bodies),
             audit_entries: FairPool::new("requests that await the audit log", memory.audit_entries),
-            streams: FairPool::new("streams", memory.streams),
+            streams: FairPool::with_reserve("streams", memory.streams),
             answer_parts: FairPool::new("parts of answers", memory.read_parts),
             answer_writers: FairPool::new("large answers", memory.answer_writers),
             large_sets: FairPool::new("large sets", memory.large_sets),
@@ -139,8 +161,12 @@ impl Quotas {
 
 impl FairPool {
     pub(crate) fn new(name: &'static str, capacity: u64) -> FairPool {
-        let (usage, released) = Default::default();
-        FairPool(Arc::new(PoolState { name, capacity, usage, released }))
+        FairPool(Arc::new(PoolState { name, capacity, reserve: 0, usage: Mutex::default() }))
+    }
+
+    fn with_reserve(name: &'static str, capacity: u64) -> FairPool {
+        let reserve = capacity / 4;
+        FairPool(Arc::new(PoolState { name, capacity, reserve, usage: Mutex::default() }))
     }
 
     pub(crate) fn free(&self) -> u64 {
@@ -148,7 +174,8 @@ impl FairPool {
     }
 
     pub(crate) fn empty_permit(&self, user: &str) -> Permit {
-        Permit { pool: self.clone(), user: user.into(), amount: AtomicU64::new(0) }
+        let holding = Arc::new(Holding { user: user.into(), amount: AtomicU64::new(0) });
+        Permit { pool: self.clone(), holding }
     }
 
     pub(crate) fn try_take(&self, user: &str, amount: u64) -> Result<Permit, ApiError> {
@@ -157,39 +184,80 @@ impl FairPool {
     }
 }
 
-impl Permit {
+impl PoolState {
     /// A user who holds nothing else may take all that is free, or nobody could take a large amount.
-    pub(crate) fn try_resize(&self, new: u64) -> Result<(), ApiError> {
-        let pool = &*self.pool.0;
-        let mut usage = pool.usage.lock().unwrap();
-        let old = self.amount.load(Ordering::Relaxed);
-        let held_besides = usage.by_user.get(&self.user).map_or(0, |held| held - old);
-        let fits = |stays_free| held_besides == 0 || held_besides + new <= stays_free;
-        if new > old && !(pool.capacity - usage.total).checked_sub(new - old).is_some_and(fits) {
-            let reason = format!("this node has no room for more {} of {}", pool.name, self.user);
-            return Err(unavailable(reason));
-        }
-        usage.total = usage.total - old + new;
-        match held_besides + new {
-            0 => usage.by_user.remove(&self.user),
-            held => usage.by_user.insert(self.user.clone(), held),
+    fn allows(&self, usage: &Usage, holding: &Holding, new: u64) -> bool {
+        let old = holding.amount.load(Ordering::Relaxed);
+        let held_besides = usage.held_by(&holding.user) - old;
+        let fits = |stays_free: u64| {
+            let held = held_besides + new;
+            let is_small = held <= self.capacity / SMALL_SHARE_DIVISOR;
+            held_besides == 0 || (held <= stays_free && (is_small || stays_free >= self.reserve))
         };
-        self.amount.store(new, Ordering::Relaxed);
-        drop(usage);
-        if new < old {
-            pool.released.notify_waiters();
+        new <= old || (self.capacity - usage.total).checked_sub(new - old).is_some_and(fits)
+    }
+
+    fn serve_waiters(&self, usage: &mut Usage) {
+        usage.waiters.retain(|waiter| !waiter.served.is_closed());
+        loop {
+            let waiters = usage.waiters.iter().enumerate();
+            let next = (waiters.filter(|(_, it)| self.allows(usage, &it.holding, it.wanted)))
+                .min_by_key(|(_, waiter)| usage.held_by(&waiter.holding.user));
+            let Some((place, _)) = next else { return };
+            let Waiter { holding, wanted, served } = usage.waiters.remove(place);
+            usage.set(&holding, wanted);
+            usage.waiters.sort_by_key(|waiter| waiter.holding.user == holding.user);
+            _ = served.send(());
         }
-        Ok(())
+    }
+}
+
+impl Usage {
+    fn held_by(&self, user: &str) -> u64 {
+        self.by_user.get(user).copied().unwrap_or(0)
+    }
+
+    fn set(&mut self, holding: &Holding, new: u64) {
+        let old = holding.amount.swap(new, Ordering::Relaxed);
+        self.total = self.total - old + new;
+        match self.held_by(&holding.user) - old + new {
+            0 => self.by_user.remove(&holding.user),
+            held => self.by_user.insert(holding.user.clone(), held),
+        };
+    }
+}
+
+impl Permit {
+    pub(crate) fn try_resize(&self, new: u64) -> Result<(), ApiError> {
+        self.resize_in(&mut self.pool.0.usage.lock().unwrap(), new)
     }
 
     /// Like [`Permit::try_resize`], but waits a few seconds for room.
-    pub(crate) async fn resize(&self, new: u64) -> Result<(), ApiError> {
-        let deadline = tokio::time::Instant::now() + WAIT_MAX;
-        loop {
-            let released = self.pool.0.released.notified();
-            let Err(refusal) = self.try_resize(new) else { return Ok(()) };
-            tokio::time::timeout_at(deadline, released).await.map_err(|_| refusal)?;
+    pub(crate) async fn resize(&self, wanted: u64) -> Result<(), ApiError> {
+        let (refusal, is_served) = {
+            let usage = &mut *self.pool.0.usage.lock().unwrap();
+            let Err(refusal) = self.resize_in(usage, wanted) else { return Ok(()) };
+            let (served, is_served) = oneshot::channel();
+            usage.waiters.retain(|waiter| !waiter.served.is_closed());
+            usage.waiters.push(Waiter { holding: self.holding.clone(), wanted, served });
+            (refusal, is_served)
+        };
+        tokio::time::timeout(WAIT_MAX, is_served).await.map(drop).map_err(|_| refusal)
+    }
+
+    fn resize_in(&self, usage: &mut Usage, new: u64) -> Result<(), ApiError> {
+        let (pool, holding) = (&*self.pool.0, &*self.holding);
+        if !pool.allows(usage, holding, new) {
+            let reason =
+                format!("this node has no room for more {} of {}", pool.name, holding.user);
+            return Err(unavailable(reason));
         }
+        let gives_back = new < holding.amount.load(Ordering::Relaxed);
+        usage.set(holding, new);
+        if gives_back {
+            pool.serve_waiters(usage);
+        }
+        Ok(())
     }
 }
 
@@ -202,7 +270,7 @@ impl Drop for Permit {
 /// Reserves from the same pool, for the same user.
 impl PartMemory for Permit {
     fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
-        Some(Box::new(self.pool.try_take(&self.user, bytes).ok()?))
+        Some(Box::new(self.pool.try_take(&self.holding.user, bytes).ok()?))
     }
 }
 
@@ -242,11 +310,33 @@ mod tests {
         assert!(pool.try_take("ann", 17).is_err() && pool.try_take("ann", 16).is_ok());
     }
 
-    #[test]
-    fn a_few_greedy_users_leave_a_view_for_the_next() {
+    /// Each greedy user has twenty requests, which take a second each and are repeated at once.
+    #[tokio::test(start_paused = true)]
+    async fn a_few_greedy_users_leave_a_view_for_the_next() {
         let pool = FairPool::new("views", VIEWS);
-        let _taken = ["ann", "bob", "cy"].map(|user| take_all(&pool, user));
-        contrail_testkit::open_bug("K20", "no room", || drop(pool.try_take("di", 1).unwrap()));
+        for user in ["ann", "bob", "cy", "ed", "flo", "gus"].repeat(20) {
+            let permit = pool.empty_permit(user);
+            tokio::spawn(async move {
+                loop {
+                    if permit.resize(1).await.is_ok() {
+                        tokio::time::sleep(Duration::from_secs(1)).await;
+                        permit.try_resize(0).unwrap();
+                    }
+                }
+            });
+        }
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_millis(700)).await;
+            pool.empty_permit("di").resize(1).await.unwrap();
+        }
+    }
+
+    #[test]
+    fn dozens_of_greedy_users_leave_connections_for_the_next() {
+        let pool = Quotas::new(&MemoryPlan::of(1 << 30), &Limits::default()).connections;
+        let taken = Vec::from_iter((0..60).map(|user| take_all(&pool, &user.to_string())));
+        assert_eq!(taken[0].len() as u64, CONNECTIONS / 2);
+        assert_eq!(take_all(&pool, "di").len(), 8);
     }
 
     #[tokio::test]
