@@ -29,8 +29,9 @@ openapi:
 demo: build
 	@scripts/demo target/release/contrail target/demo
 
-test: page wheel
-	@scripts/set-up build cluster test
+# The script installs the rest while it builds.
+test: page
+	@scripts/set-up build
 	scripts/test
 
 # The Python client, which is left in target/wheels.
