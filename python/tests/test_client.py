@@ -172,6 +172,11 @@ def test_events_are_searched_by_expression_and_an_answer_is_grouped_by_a_field(l
     assert sum(groups.values()) == len(outputs)
     with pytest.raises(contrail.ContrailError, match="unclosed group"):
         answer.groups("output", field="(")
+    # A reply takes the first word of its request only if a framing pairs the two.
+    first_word = r"^([A-Z]+) "
+    assert answer.groups("output", field=first_word, framing=("^[A-Z]", "^[A-Z]")) != answer.groups(
+        "output", field=first_word
+    )
     with pytest.raises(contrail.ContrailError, match="unclosed group"):
         answer.groups("output", field="E", framing=("^ETA", "("))
     with pytest.raises(contrail.ContrailError, match="needs a field"):

@@ -26,7 +26,8 @@ pub struct Expression {
     is_about_bytes: bool,
     /// It has a `^` or a `$`, which mean the ends of an event, or a `.*`, which would run on into the next message.
     pub(super) is_within_event: bool,
-    is_anchored: bool,
+    /// Under the flag `m`, a `^` or a `$` means the end of a line, and does not count here.
+    names_an_end_of_the_event: bool,
 }
 
 /// The parts of an expression that match one character or the edge of a word, in order.
@@ -34,8 +35,7 @@ pub struct Expression {
 struct Atoms {
     all: Vec<(Span, Names)>,
     has_byte_escape: bool,
-    is_anchored: bool,
-    has_endless_dot: bool,
+    is_within_event: bool,
 }
 
 /// What an atom names beyond ASCII.
@@ -68,13 +68,11 @@ pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Expressio
         _ => atom.into(),
     };
     let regex = compile(&atoms.replace_in(written, rewritten), ignores_case)?;
-    let Atoms { is_anchored, has_endless_dot, .. } = atoms;
-    Ok(Expression {
-        regex,
-        is_about_bytes,
-        is_within_event: is_anchored || has_endless_dot,
-        is_anchored,
-    })
+    let parsed = regex_syntax::ParserBuilder::new().utf8(false).build().parse(regex.as_str());
+    let names_an_end_of_the_event =
+        parsed.map_err(invalid)?.properties().look_set().contains_anchor_haystack();
+    let is_within_event = atoms.is_within_event;
+    Ok(Expression { regex, is_about_bytes, is_within_event, names_an_end_of_the_event })
 }
 
 pub(super) fn compile(written: &str, ignores_case: bool) -> Result<Regex, String> {
@@ -119,9 +117,9 @@ fn takes_stray_bytes(class: &str) -> bool {
 }
 
 impl Expression {
-    /// Lets a `.*` go on into the next event, since a line may come in several.
+    /// Lets a `.*` or a `(?m)^` go on into the next event, since a line may come in several.
     pub fn to_the_ends_of_lines(self) -> Expression {
-        Expression { is_within_event: self.is_anchored, ..self }
+        Expression { is_within_event: self.names_an_end_of_the_event, ..self }
     }
 
     /// Of each match, the first group that took part in it, or else all of it.
@@ -194,13 +192,13 @@ impl ast::Visitor for Atoms {
             Ast::Dot(_) | Ast::ClassPerl(_) | Ast::ClassBracketed(_) => Names::Nothing,
             Ast::ClassUnicode(_) => Names::Characters,
             Ast::Assertion(it) if matches!(it.kind, StartLine | EndLine | StartText | EndText) => {
-                self.is_anchored = true;
+                self.is_within_event = true;
                 return Ok(());
             }
             Ast::Repetition(it) => {
                 let is_endless =
                     matches!(it.op.kind, RepetitionKind::ZeroOrMore | RepetitionKind::OneOrMore);
-                self.has_endless_dot |= is_endless && matches!(*it.ast, Ast::Dot(_));
+                self.is_within_event |= is_endless && matches!(*it.ast, Ast::Dot(_));
                 return Ok(());
             }
             Ast::Assertion(_) => Names::Boundary,

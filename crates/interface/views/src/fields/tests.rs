@@ -18,14 +18,14 @@ struct Talk {
 
 impl Talk {
     /// `ok` and any text after a `>` go out, and all other texts come in.
-    fn new<T: AsRef<str>>(texts: impl IntoIterator<Item = T>) -> Talk {
+    fn new<T: AsRef<[u8]>>(texts: impl IntoIterator<Item = T>) -> Talk {
         let mut system = System::with_services(1);
         let [proxy, backend] = ["192.0.2.1:1", "192.0.2.2:1"].map(|peer| system.accept(0, peer));
         for text in texts {
             let text = text.as_ref();
-            match text.strip_prefix('>').or((text == "ok").then_some(text)) {
-                Some(reply) => system.receive(backend, reply.as_bytes(), Route::to(proxy)),
-                None => system.receive(proxy, text.as_bytes(), Route::to(backend)),
+            match text.strip_prefix(b">").or((text == b"ok").then_some(text)) {
+                Some(reply) => system.receive(backend, reply, Route::to(proxy)),
+                None => system.receive(proxy, text, Route::to(backend)),
             }
         }
         let (guest, store) = (system.guests().remove(0), Arc::new(InMemory::new()));
@@ -82,6 +82,18 @@ fn a_field_is_read_though_events_split_it() {
     assert_eq!(customers(&["to=ann;to=bo", "ok", "b;", "ok"])[1], "ann or bo or bob");
     let talk = Talk::new(["to=ann\nt", "o=b", "ob\n", "ok"]).with_field("to=(.*)");
     assert_eq!(talk.of_events(Side::Outputs), ["ann or bob"]);
+}
+
+#[test]
+fn a_header_is_read_wherever_packets_end() {
+    let request = "GET /\nto: Zoë日\n\n".as_bytes();
+    for field in [r"to: (\w+)", "to: (.*)", "(?m)^to: (.*)$", r"to: (\S+)\n"] {
+        let in_two = (1..request.len()).map(|cut| vec![&request[..cut], &request[cut..]]);
+        for packets in in_two.chain([request.chunks(1).collect()]) {
+            let talk = Talk::new(packets.iter().copied().chain([&b"ok"[..]])).with_field(field);
+            assert_eq!(talk.of_events(Side::Outputs), ["Zoë日"], "{field} in {packets:?}");
+        }
+    }
 }
 
 #[test]

@@ -108,25 +108,25 @@ impl ValueReader<'_> {
         text.extend(self.bytes.of(event)?);
         let mut found = Vec::from_iter(self.expression.values_in(&text));
         let mut longer = None;
-        if let Some(last) = found.last().filter(|it| may_go_on && it.end == text.len())
+        if let Some(last) = found.last().filter(|it| may_go_on && is_open(&text[it.end..]))
             && !text.ends_with(b"\n")
         {
             let start = last.start;
-            let end_of_turn = self.complete(event, start, &mut text)?;
+            let [end_of_turn, end] = self.complete(event, last.clone(), &mut text)?;
             *found.last_mut().expect("it was just seen") = start..end_of_turn;
-            longer = Some(start..text.len());
+            longer = Some(start..end);
         }
         found.into_iter().chain(longer).map(|value| values.value(&text[value])).collect()
     }
 
-    /// The value at `start` reaches the end of `text`, with which the event ends. This adds what the next events have of it.
-    /// The value may also have ended where the other side spoke, so this returns the length of `text` at that point.
+    /// The `value` reaches the end of `text`, with which the event ends. This adds what the next events have of it.
+    /// The value may also have ended where the other side spoke, so this returns its end at that point, and its last end.
     fn complete(
         &mut self,
         event: &Event,
-        start: usize,
+        value: std::ops::Range<usize>,
         text: &mut Vec<u8>,
-    ) -> Result<usize, Error> {
+    ) -> Result<[usize; 2], Error> {
         let (channels, time) =
             (Range::only(event.channel.0.into()), Range { first: event.time.0, last: u64::MAX });
         let selector = Selector { terms: vec![Term { channels, time, ..Term::EVERYTHING }] };
@@ -135,23 +135,31 @@ impl ValueReader<'_> {
         let later = |side| self.recording.events(side, &selector).skip_while(is_past);
         let other_side = if self.side == Side::Inputs { Side::Outputs } else { Side::Inputs };
         let turn = later(other_side).next().transpose()?.map_or(u64::MAX, |it| it.instruction.0);
-        let mut end_of_turn = text.len();
+        let (mut end_of_turn, mut end) = (value.end, value.end);
         for next in later(self.side).take(CONTINUATION_MAX) {
             let (Event { position, len, instruction, .. }, joint) = (next?, text.len());
             text.extend(self.bytes.read(position, len.min(CONTINUATION_MAX as u32))?);
-            let longer = self.expression.values_in(text).find(|it| it.start == start);
-            let end = longer.map_or(joint, |it| it.end.max(joint));
+            let longer = self.expression.values_in(text).find(|it| it.start == value.start);
+            let longer = longer.map_or(end, |it| it.end.max(end));
             // A value does not swallow the beginning of the next match.
             let values_from = |start: usize| self.expression.values_in(&text[start..]).count();
-            let end = if values_from(end) < values_from(joint) { joint } else { end };
-            text.truncate(end);
+            if values_from(longer.max(joint)) < values_from(joint) {
+                break;
+            }
+            end = longer;
             if instruction.0 < turn {
                 end_of_turn = end;
             }
-            if end < joint + len as usize {
+            if !is_open(&text[end..]) || len as usize > CONTINUATION_MAX {
                 break;
             }
         }
-        Ok(end_of_turn)
+        Ok([end_of_turn, end])
     }
+}
+
+/// Whether a value may go on though these bytes follow it: there are none, or only the beginning of a character.
+fn is_open(rest: &[u8]) -> bool {
+    str::from_utf8(rest)
+        .map_or_else(|it| it.valid_up_to() == 0 && it.error_len().is_none(), str::is_empty)
 }
