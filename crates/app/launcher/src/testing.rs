@@ -175,6 +175,19 @@ impl TestCluster {
         Ok(self)
     }
 
+    /// Leads the nodes to the store by other addresses. Call it before they start.
+    pub fn replace_gateway_urls(&mut self, replace: impl Fn(&str) -> String) {
+        for node in self.site.processes.iter_mut().filter(|each| each.role == Role::Node) {
+            let config =
+                std::sync::Arc::get_mut(&mut node.config).expect("the node has not started");
+            let own_store = config.cluster.store.as_mut().map(|store| &mut store.endpoints);
+            own_store
+                .unwrap_or(&mut config.identity.gateways)
+                .iter_mut()
+                .for_each(|url| *url = replace(url));
+        }
+    }
+
     pub fn with_roles(nodes: u8, roles: &[Role]) -> Result<TestCluster> {
         TestCluster::create(nodes, roles, Store::Ceph, local::DEFAULT_STORAGE_SIZE, &[])
     }

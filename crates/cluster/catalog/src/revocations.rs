@@ -14,9 +14,7 @@ use futures::TryStreamExt;
 use object_store::{ObjectStoreExt, PutPayload};
 use tokio::time::{sleep, timeout};
 
-use crate::state::{
-    OPERATIONS_AT_ONCE, PENDING_REVOCATIONS, REVOCATIONS, REVOKER_KEY, absent, unix_seconds,
-};
+use crate::state::{OPERATIONS_AT_ONCE, PENDING_REVOCATIONS, REVOCATIONS, absent, unix_seconds};
 use crate::{Catalog, Error, layout};
 
 /// Nodes read the tokens again when this key is written.
@@ -26,8 +24,6 @@ const KEPT_FOR_SECONDS: u64 = 7 * 86_400;
 /// After this, the caller is told that only etcd has the revocation.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long one node tries to store pending revocations before another may try too.
-const REVOKER_TURN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Revocation {
@@ -78,26 +74,26 @@ impl Catalog {
         self.change([], [TxnOp::delete(revocation.pending_key(), None)]).await.map(drop)
     }
 
-    /// Never returns.
-    pub(crate) async fn keep_storing_pending_revocations(&self) {
-        loop {
-            self.trust.pending_revocations.notified().await;
-            if let Err(error) = self.store_pending_revocations().await {
-                tracing::warn!(%error, "cannot store a token's revocation now");
-            }
-        }
+    /// Returns when one of this node's looks at etcd has found some.
+    pub async fn until_revocations_are_pending(&self) {
+        self.trust.pending_revocations.notified().await;
     }
 
-    /// Does nothing if another node has just begun it.
-    async fn store_pending_revocations(&self) -> Result<(), Error> {
-        if self.take_turn(REVOKER_KEY, REVOKER_TURN).await? {
-            let keys = self.etcd.list(PENDING_REVOCATIONS).await?;
-            for revocation in keys.iter().filter_map(Revocation::in_key) {
-                self.store_revocation(&revocation).await?;
-            }
-            self.delete_keys(&keys).await?;
-        }
-        Ok(())
+    pub async fn pending_revocations(&self) -> Result<Vec<Revocation>, Error> {
+        Ok(self
+            .etcd
+            .list(PENDING_REVOCATIONS)
+            .await?
+            .iter()
+            .filter_map(Revocation::in_key)
+            .collect())
+    }
+
+    /// Ends the token in an etcd that has lost a revocation which is not stored yet. It needs no store.
+    pub async fn revoke_again(&self, revocation: &Revocation) -> Result<(), Error> {
+        let restored = format!("{REVOCATIONS}{revocation}");
+        let keys = [&*restored, &revocation.pending_key(), TOKENS_VERSION_KEY];
+        self.change([absent(&restored)], keys.map(|key| TxnOp::put(key, "", None))).await.map(drop)
     }
 
     /// Whether the store has a revocation of the token with this ID, whatever etcd says.

@@ -57,7 +57,6 @@ pub(crate) const VOUCHERS: &str = "/contrail/catalog/watch-marks/";
 pub(crate) const REVOCATIONS: &str = "/contrail/catalog/revocations/";
 /// `REVOCATION`: nothing, until the store has it. These lie outside the catalog, so that backups have them.
 pub(crate) const PENDING_REVOCATIONS: &str = "/contrail/pending-revocations/";
-pub(crate) const REVOKER_KEY: &str = "/contrail/catalog/revoker";
 /// The latest [rebuild](crate::rebuild_job).
 pub(crate) const REBUILD_KEY: &str = "/contrail/catalog/rebuild";
 /// `UPLOAD`: what that rebuild found in the step which began with this folder.

@@ -167,13 +167,9 @@ impl Catalog {
         }
     }
 
-    /// Also stores the revocations that a look finds pending, and leaves the marks that are wanted. Never returns.
+    /// Also leaves the marks that are wanted. Never returns.
     pub async fn keep_checking_etcd(self) {
-        tokio::join!(
-            self.keep_looking(),
-            self.keep_storing_pending_revocations(),
-            self.keep_leaving_wanted_marks()
-        );
+        tokio::join!(self.keep_looking(), self.keep_leaving_wanted_marks());
     }
 
     async fn keep_looking(&self) {

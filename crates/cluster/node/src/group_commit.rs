@@ -1,9 +1,10 @@
 //! Changes that know nothing of each other, sent to etcd in one transaction. A commit costs etcd a
-//! round of consensus and a flush of each member's disk, however little it holds.
+//! round of consensus and a flush of each member's disk, however little it holds. So a node has one commit
+//! under way, and the next takes the changes that came meanwhile.
 
 use contrail_api::ApiError;
 use contrail_etcd::{Etcd, Txn, TxnOp};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::stored::unavailable;
 
@@ -12,6 +13,7 @@ const CHANGES_MAX: usize = 32;
 /// etcd keeps a number of revisions of history, whatever their sizes. So a group is no larger than a
 /// lone change may be.
 const BYTES_MAX: usize = 48 << 10;
+const WAITING_MAX: usize = 4096;
 
 /// A transaction of under 96 conditions and operations, which is harmless to repeat.
 pub(crate) struct Change {
@@ -21,47 +23,63 @@ pub(crate) struct Change {
     pub(crate) bytes: usize,
 }
 
+pub(crate) struct GroupCommit(mpsc::Sender<Waiting>);
+
 /// The revision of the commit, or `None` if the change's conditions did not hold.
-pub(crate) type Applied = Result<Option<i64>, ApiError>;
+type Applied = Result<Option<i64>, ApiError>;
+type Waiting = (Change, oneshot::Sender<Applied>);
 
-#[derive(Default)]
-pub(crate) struct Group(Vec<(Change, oneshot::Sender<Applied>)>);
-
-impl Group {
-    pub(crate) fn has_room_for(&self, new: &Change) -> bool {
-        let changes = || self.0.iter().map(|(change, _)| change);
-        self.0.is_empty()
-            || self.0.len() < CHANGES_MAX
-                && changes().map(|change| change.bytes).sum::<usize>() + new.bytes <= BYTES_MAX
-                && changes().all(|change| change.contested_key != new.contested_key)
+impl GroupCommit {
+    pub(crate) fn start(etcd: Etcd) -> GroupCommit {
+        let (sender, waiting) = mpsc::channel(WAITING_MAX);
+        tokio::spawn(keep_committing(etcd, waiting));
+        GroupCommit(sender)
     }
 
-    pub(crate) fn add(&mut self, change: Change) -> oneshot::Receiver<Applied> {
-        let (sender, applied) = oneshot::channel();
-        self.0.push((change, sender));
-        applied
+    pub(crate) async fn commit(&self, change: Change) -> Applied {
+        let (reply, applied) = oneshot::channel();
+        let sent = self.0.try_send((change, reply));
+        sent.map_err(|_| unavailable("too many requests are waiting for etcd"))?;
+        applied.await.map_err(unavailable)?
     }
+}
 
-    /// Commits the changes that somebody still waits for, and `unconditional` with them.
-    pub(crate) async fn commit(
-        self,
-        etcd: &Etcd,
-        unconditional: Option<TxnOp>,
-    ) -> Result<(), contrail_etcd::Error> {
-        let awaited = self.0.into_iter().filter(|(_, sender)| !sender.is_closed());
-        let (mut operations, senders): (Vec<_>, Vec<_>) =
-            awaited.map(|(change, sender)| (TxnOp::txn(change.txn), sender)).unzip();
-        operations.extend(unconditional);
-        if operations.is_empty() {
-            return Ok(());
+async fn keep_committing(etcd: Etcd, mut waiting: mpsc::Receiver<Waiting>) {
+    let mut next = waiting.recv().await;
+    while let Some(first) = next.take() {
+        let mut group = vec![first];
+        while next.is_none()
+            && let Ok(new) = waiting.try_recv()
+        {
+            if has_room_for(&group, &new.0) { group.push(new) } else { next = Some(new) }
         }
-        let response = etcd.txn(Txn::new().and_then(operations)).await;
-        for (place, sender) in senders.into_iter().enumerate() {
-            _ = sender.send(match &response {
-                Ok(response) => Ok(response.nested_succeeded()[place].then(|| response.revision())),
-                Err(error) => Err(unavailable(error)),
-            });
+        commit_group(&etcd, group).await;
+        if next.is_none() {
+            next = waiting.recv().await;
         }
-        response.map(drop)
+    }
+}
+
+fn has_room_for(group: &[Waiting], new: &Change) -> bool {
+    let changes = || group.iter().map(|(change, _)| change);
+    group.len() < CHANGES_MAX
+        && changes().map(|change| change.bytes).sum::<usize>() + new.bytes <= BYTES_MAX
+        && changes().all(|change| change.contested_key != new.contested_key)
+}
+
+/// Commits the changes that somebody still waits for.
+async fn commit_group(etcd: &Etcd, group: Vec<Waiting>) {
+    let awaited = group.into_iter().filter(|(_, reply)| !reply.is_closed());
+    let (operations, replies): (Vec<_>, Vec<_>) =
+        awaited.map(|(change, reply)| (TxnOp::txn(change.txn), reply)).unzip();
+    if operations.is_empty() {
+        return;
+    }
+    let response = etcd.txn(Txn::new().and_then(operations)).await;
+    for (place, reply) in replies.into_iter().enumerate() {
+        _ = reply.send(match &response {
+            Ok(response) => Ok(response.nested_succeeded()[place].then(|| response.revision())),
+            Err(error) => Err(unavailable(error)),
+        });
     }
 }

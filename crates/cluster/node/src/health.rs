@@ -24,6 +24,8 @@ use rand::seq::SliceRandom;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::ledger::Ledger;
+
 /// Longer than a client's head start for the node that it has, and than the reapers' polls.
 const GIVE_WAY_DELAY: Duration = Duration::from_millis(500);
 /// On top of the silence after which etcd counts as out of reach.
@@ -87,8 +89,8 @@ impl Health {
         })
     }
 
-    /// Looks for bad conditions, and keeps the engine told of them. Never returns.
-    pub(crate) async fn watch(&self, etcd: &Etcd, engine: &Engine) {
+    /// Looks for bad conditions, and keeps the engine and the ledger told of them. Never returns.
+    pub(crate) async fn watch(&self, etcd: &Etcd, engine: &Engine, ledger: &Ledger) {
         let tell_engine = async {
             let mut changes = self.conditions.subscribe();
             while changes.changed().await.is_ok() {
@@ -96,8 +98,10 @@ impl Health {
                 engine.set_store_is_down(self.has(&[HealthCondition::NoStore]));
             }
         };
-        let watch_store =
-            self.store.watch_reach(|in_reach| self.set(HealthCondition::NoStore, !in_reach));
+        let watch_store = self.store.watch_reach(|in_reach| {
+            self.set(HealthCondition::NoStore, !in_reach);
+            ledger.set_store_is_away(!in_reach);
+        });
         let watch_etcd = async {
             let mut silence = etcd.silence();
             while silence.changed().await.is_ok() {

@@ -14,6 +14,7 @@ mod ledger;
 mod local_server;
 mod memory;
 mod metrics;
+mod old_spools;
 mod outdated_nodes;
 mod pace;
 mod queries;
@@ -22,7 +23,6 @@ mod rollbacks;
 mod securing;
 mod service;
 mod sign_on;
-mod spool;
 mod storage;
 mod stored;
 mod streams;
@@ -56,6 +56,7 @@ pub use crate::inspections::{FindCrash, INSPECTORS, ListDecisions, LookUpCode, R
 use crate::ledger::Ledger;
 pub use crate::local_server::{LocalServer, Machine};
 use crate::memory::MemoryPlan;
+use crate::old_spools::OldSpools;
 use crate::queries::{Dependencies, Queries};
 use crate::quota::Quotas;
 use crate::securing::Securing;
@@ -104,7 +105,7 @@ pub async fn run(
     let api_listener = listen(settings.api.listen).await?;
     let peer_listener = listen(settings.peer.listen).await?;
     let node = Arc::new(Node::start(&settings, &credentials, launcher, &leave).await?);
-    let Node { dialer, engine, etcd, health, queries, roster, .. } = &*node;
+    let Node { audit, dialer, engine, etcd, health, ledger, queries, roster, .. } = &*node;
     let is_checked = tokio::select! {
         outcome = outdated_nodes::require_none_at_start(roster) => outcome?,
         () = node.watchdog.feed() => unreachable!("it never returns"),
@@ -112,24 +113,25 @@ pub async fn run(
     };
     let peers = contrail_peers::serve(peer_listener, &credentials, dialer.clone(), queries.clone());
     let (router, client_timeout) = (http::router(node.clone()), node.quotas.client_timeout);
-    // A task of its own, since it can keep a core busy.
+    // Tasks of their own, since each can keep a core busy.
     let rebuilding = AbortOnDropHandle::new(tokio::spawn(node.clone().keep_rebuilding()));
+    let keeping = AbortOnDropHandle::new(tokio::spawn(node.ledger_keeper().run(roster.clone())));
     let securing = Securing { catalog: &node.storage.catalog, etcd, roster, tokens: &node.tokens };
-    let ledger_keeper = node.ledger_keeper();
+    let old_spools = OldSpools { node: &settings.name, data: &settings.data, etcd, ledger, audit };
     // Everything that must run for as long as the node does is here, so its panic ends the process.
     tokio::select! {
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
         () = node.watchdog.feed() => {}
         Err(refusal) = node.storage.gateways.claim_bucket() => return Err(refusal.into()),
         Err(refusal) = outdated_nodes::require_none(roster), if !is_checked => return Err(refusal),
-        () = node.audit.run(roster) => {}
-        () = node.audit.keep_settling(etcd, &node.storage.catalog) => {}
+        () = old_spools.run() => {}
+        () = audit.keep_settling(etcd, &node.storage.catalog) => {}
         () = node.storage.catalog.clone().keep_clean(settings.limits.clone()) => {}
         () = node.storage.catalog.clone().keep_checking_etcd() => {}
         () = graphs::keep_deleting_outdated_graphs(node.storage.catalog.clone()) => {}
         outcome = rebuilding => outcome.context("cannot rebuild the catalog")?,
         () = securing.run() => {}
-        () = ledger_keeper.run(roster) => {}
+        outcome = keeping => outcome.context("cannot look after the ledger")?,
         () = node.tokens.keep_storing_revocations() => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
@@ -138,10 +140,13 @@ pub async fn run(
         () = node.streams.keep_clean() => {}
         () = queries.run_reaper() => {}
         () = queries.follow_workers() => {}
-        () = health.watch(etcd, engine) => {}
+        () = health.watch(etcd, engine, ledger) => {}
     }
-    // The disk has the entries too, so a stalled store does not hold the node back.
-    let storing = async { tokio::join!(node.audit.store_waiting(), ledger_keeper.store_waiting()) };
+    // All that was acknowledged is stored, so a stalled store does not hold the node back.
+    let storing = async {
+        ledger.until_stored(ledger.flush()).await?;
+        node.ledger_keeper().merge_own_rounds().await
+    };
     let storing = tokio::time::timeout(LEAVE_TIMEOUT / 3, storing);
     let leaving = async {
         tokio::select! {
@@ -191,14 +196,11 @@ impl Node {
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
         let quotas = Arc::new(Quotas::new(&memory, &settings.limits));
         let store = Arc::new(storage.gateways.clone());
-        let ledger = Arc::new(Ledger::open(store.clone(), settings.data.join("ledger")));
+        let ledger = Ledger::new(store.clone(), roster.me().peer.id);
         let tokens =
             Arc::new(Tokens::new(etcd.clone(), storage.catalog.clone(), ledger.clone(), settings));
-        let process = audit::Process { id: roster.me().peer.id, node: settings.name.clone() };
-        let audit = AuditLog::new(process, etcd.clone(), store, settings.data.join("audit"));
-        let audit = Arc::new(audit);
+        let audit = Arc::new(AuditLog::new(settings.name.clone(), store, ledger.clone()));
         let parts = Dependencies {
-            audit: audit.clone(),
             engine: engine.clone(),
             roster: roster.clone(),
             dialer: dialer.clone(),

@@ -29,6 +29,7 @@ impl Node {
     pub(crate) fn ledger_keeper(&self) -> Keeper {
         Keeper {
             ledger: self.ledger.clone(),
+            audit: self.audit.clone(),
             catalog: self.storage.catalog.clone(),
             etcd: self.etcd.clone(),
             tokens: self.tokens.clone(),

@@ -64,6 +64,8 @@ struct TableCopy {
     by_id: Arc<HashMap<String, Entry>>,
     /// The revision of [`TOKENS_VERSION_KEY`].
     version: i64,
+    /// How many revocations this node had taken up by then.
+    revocations_seen: u64,
     /// A restore may yet bring tokens that it lacks.
     awaits_restore: bool,
     /// The copy has every write that was acknowledged before this.
@@ -147,9 +149,10 @@ impl Tokens {
         secret: Secret,
     ) -> Result<IssuedToken, ApiError> {
         let NewToken { user, administrator, groups, valid_seconds } = request;
+        self.ledger.check_store()?;
         let copy = self.copy_as_of(Instant::now()).await?;
         if let Some(earlier) = copy.by_id.get(&secret.hash()[..ID_LENGTH]) {
-            self.add_to_ledger(earlier).await;
+            self.add_to_ledger(earlier).await?;
             return Ok(IssuedToken {
                 token: earlier.token.clone(),
                 secret: secret.reveal().into(),
@@ -223,8 +226,7 @@ impl Tokens {
         let changes = forgotten.iter().map(delete).chain(record).collect();
         self.ledger.expire(forgotten.iter().map(|id| key(id)).collect()).await?;
         self.write(&entry, vec![entry.is_new()], changes).await?;
-        self.add_to_ledger(&entry).await;
-        self.catalog.leave_mark_soon();
+        self.add_to_ledger(&entry).await?;
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
     }
 
@@ -353,8 +355,12 @@ impl Tokens {
             Txn::new().and_then([TOKENS_VERSION_KEY, LOST_KEY].map(|key| TxnOp::get(key, None)));
         let reads = contrail_etcd::reads(&self.etcd.txn(gets).await.map_err(unavailable)?);
         let version = reads[0].first().map_or(0, KeyValue::mod_revision);
+        let revocations_seen = self.unstored.seen();
         let awaits_restore = !reads[1].is_empty();
-        let by_id = match old.as_ref().filter(|copy| copy.version == version) {
+        let by_id = match old
+            .as_ref()
+            .filter(|copy| (copy.version, copy.revocations_seen) == (version, revocations_seen))
+        {
             Some(unchanged) => unchanged.by_id.clone(),
             None => {
                 let stored = self.etcd.list(PREFIX).await.map_err(unavailable)?;
@@ -365,7 +371,7 @@ impl Tokens {
             .copy
             .lock()
             .unwrap()
-            .insert(TableCopy { by_id, version, awaits_restore, true_at })
+            .insert(TableCopy { by_id, version, revocations_seen, awaits_restore, true_at })
             .clone())
     }
 

@@ -199,19 +199,22 @@ async fn a_removed_reader_stays_out_of_a_rolled_back_etcd_while_the_store_is_awa
 async fn a_removed_default_reader_stays_out_when_etcd_is_rolled_back() {
     let scene = Scene::with_default_readers(&["user:bob"]).await;
     assert_ne!(status_after_a_rollback_without_store(&scene).await, StatusCode::OK, "he is let in");
+    let secret = scene.site.token_for("bob").await.secret;
+    assert_eq!(verdict(|| raw_read(&scene, &secret)).await.status(), StatusCode::FORBIDDEN);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_reader_needs_no_store_while_etcd_has_lost_nothing() {
+async fn a_reader_gets_nothing_while_the_store_is_away_and_all_once_it_is_back() {
     let scene = Scene::start().await;
     scene.share(&["user:bob"]).await;
     let bob = scene.user("bob", &[]).await;
     let secret = scene.site.token_for("bob").await.secret;
     scene.site.on(GATEWAYS, TestCluster::pause);
-    assert_eq!(verdict(|| raw_read(&scene, &secret)).await.status(), StatusCode::OK);
+    let refusal = raw_read(&scene, &secret).send().await.unwrap();
+    assert_eq!(refusal.status(), StatusCode::SERVICE_UNAVAILABLE);
+    scene.site.on(GATEWAYS, TestCluster::resume);
     assert_eq!(bob.recordings().await.unwrap().len(), 1);
     assert_eq!(scene.ann.recording(scene.recording).await.unwrap().name, NAME);
-    scene.site.on(GATEWAYS, TestCluster::resume);
 }
 
 /// What Bob is answered. The store goes first, or a node might rebuild the catalog in time.

@@ -62,14 +62,14 @@ pub(crate) async fn lose_answer(site: &Site, reader: &Client, id: &str, expected
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_committed_answer_that_cannot_be_computed_again_is_lost_and_not_failed() {
-    let site = Site::start(1).await;
+    let (site, gate) = Site::with_gate(1).await;
     let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
     ended(&site.client, &site.client.submit(&recording, &query).await.unwrap().id).await;
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let id = site.client.submit(&recording, &query).await.unwrap().id;
     assert_answer(&site.client, &id, &expected).await;
     site.on(&["node-0"], TestCluster::kill);
-    site.on(GATEWAYS, TestCluster::resume);
+    gate.release();
 
     damage_chunks(&site).await;
     site.on(&["node-0"], TestCluster::start);
@@ -119,13 +119,19 @@ async fn a_recording_that_is_deleted_under_a_reader_is_not_called_damaged() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_lost_the_store_sends_away_the_reader_of_a_stored_answer() {
-    let site = Site::start(2).await;
+    let (site, gate) = Site::with_gate(2).await;
     let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
     let id = site.through(0).submit(&recording, &query).await.unwrap().id;
     let reader = site.through_other_than(&ended(&site.client, &id).await.coordinator);
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let path = format!("/v1/queries/{id}/results");
-    let stream = reader.exchange(|node| node.stream(&path), |response| response.text());
+    // A node without the store begins no stream.
+    let lose_store = |response: reqwest::Response| {
+        site.on(GATEWAYS, TestCluster::pause);
+        gate.release();
+        response.text()
+    };
+    let stream = reader.exchange(|node| node.stream(&path), lose_store);
     let stream = within_limit("the stream's end", stream).await.unwrap();
     assert!(stream.contains("this node has lost the store"), "{stream}");
     site.on(GATEWAYS, TestCluster::resume);

@@ -15,10 +15,9 @@ use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
-use crate::harness::{
-    GATEWAYS, NodeTask, Site, assert_answer, echo, ended, eventually, final_parts_in,
-};
+use crate::harness::{NodeTask, Site, assert_answer, echo, ended, eventually, final_parts_in};
 use crate::outages::whole_stream;
+use crate::store_gate::StoreGate;
 
 /// The magic number and the version.
 const MANIFEST_HEADER_BYTES: usize = 12;
@@ -27,7 +26,7 @@ const MANIFEST_HEADER_BYTES: usize = 12;
 async fn the_api_keeps_its_rules() {
     // Without graphs, a repeated query is warm.
     let limits = Limits { queries_per_user: 2, link_after_queries: false, ..Limits::default() };
-    let site = Site::with_limits(2, limits).await;
+    let (site, gate) = Site::with_gate_and_limits(2, limits).await;
     let recording = site.record_echo(300).await;
     one_key_makes_one_query(&site, &recording).await;
     bad_requests_get_specific_errors(&site, &recording).await;
@@ -35,7 +34,7 @@ async fn the_api_keeps_its_rules() {
     json_has_no_number_that_javascript_would_round(&site, &recording).await;
     rows_are_compact_only_for_a_reader_that_accepts_that(&site, &recording).await;
     emptied_caches_make_a_recording_cold(&site, &recording).await;
-    a_user_has_a_share_and_may_cancel(&site, &recording).await;
+    a_user_has_a_share_and_may_cancel(&site, &gate, &recording).await;
     a_full_cluster_is_busy(&site).await;
     the_node_describes_itself(&site).await;
 }
@@ -159,8 +158,8 @@ async fn rows_are_compact_only_for_a_reader_that_accepts_that(site: &Site, recor
     }
 }
 
-/// With the store stalled, an answer that is too large for etcd keeps its query running.
-async fn a_user_has_a_share_and_may_cancel(site: &Site, recording: &str) {
+/// While it is held back, an answer that is too large for etcd keeps its query running.
+async fn a_user_has_a_share_and_may_cancel(site: &Site, gate: &StoreGate, recording: &str) {
     let issue = async |user: &str| {
         let secret = site.token_for(user).await.secret;
         [site.through_as(0, &secret), site.through_as(1, &secret)]
@@ -170,8 +169,7 @@ async fn a_user_has_a_share_and_may_cancel(site: &Site, recording: &str) {
     for client in &bob {
         ended(client, &client.submit(recording, &large).await.unwrap().id).await;
     }
-    site.await_witness().await;
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let keys: Vec<String> = (0..8).map(|key| key.to_string()).collect();
     let submit = |place: usize| ann[place % 2].submit_once(recording, &large, &keys[place]);
     let replies = join_all((0..8).map(submit)).await;
@@ -194,7 +192,7 @@ async fn a_user_has_a_share_and_may_cancel(site: &Site, recording: &str) {
     assert_eq!(ann[(place + 1) % 2].cancel(id).await.unwrap().state, QueryState::Cancelled);
     assert_eq!(code(ann[(place + 1) % 2].answer(id).await), ErrorCode::Cancelled);
     let next = ann[0].submit(recording, &large).await.unwrap().id;
-    site.on(GATEWAYS, TestCluster::resume);
+    gate.release();
     assert_eq!(ended(&ann[0], &next).await.state, QueryState::Done);
     assert_eq!(ann[0].status(id).await.unwrap().state, QueryState::Cancelled);
     let listed = site.ok("queries --user ann", "").await;

@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use contrail_api::{AuditEntry, ClaimChange, ClaimChoice, ErrorCode, Readers, RecordingList};
-use contrail_client::{Client, Method, Node};
+use contrail_client::{Client, Error, Method, Node};
 use contrail_launcher::testing::TestCluster;
 use contrail_recording::RecordingId;
 use contrail_settings::{SPACE_REPORTS_PREFIX, SpaceReport};
@@ -14,47 +14,13 @@ use futures::{StreamExt, future::join_all, stream};
 use object_store::{ObjectStore, memory::InMemory};
 use tokio::task::block_in_place;
 
-use crate::access::connect_to_etcd;
 use crate::api::{code, get};
 use crate::harness::{GATEWAYS, PROGRAM, Site, echo, eventually};
-use crate::outages::until_ok;
 use crate::strangers::trusting;
-
-const MIRRORED: &str = "/contrail/audit/unstored/";
 
 pub(crate) async fn entries(site: &Site, filter: &str) -> Vec<AuditEntry> {
     let log = site.ok(&format!("audit --json {filter}"), "").await;
     log.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_is_killed_stores_its_entries_when_it_is_back() {
-    let site = Site::start(1).await;
-    let ann = site.through_as(0, &site.token_for("ann").await.secret);
-    let spool = site.cluster.node_settings(0).unwrap().data.join("audit");
-    for disk in ["sound", "failed"] {
-        site.on(GATEWAYS, TestCluster::kill);
-        let paths = [1, 2].map(|times| format!("/v1/session?{disk}-{times}"));
-        let once = ask_repeatedly(&ann, &paths[0], 1).await;
-        let twice = ask_repeatedly(&ann, &paths[1], 2).await;
-        site.on(&["node-0"], TestCluster::kill);
-        site.on(GATEWAYS, TestCluster::start);
-        site.on(&["node-0"], TestCluster::start);
-
-        for (path, expected) in paths.iter().zip([once, twice]) {
-            let mut entries = entries(&site, "--user ann").await;
-            entries.retain(|entry| entry.action.request == format!("GET {path}"));
-            let count = entries.iter().map(|entry| entry.count).sum();
-            assert!(expected.contains(&count), "{path} counts {count}, and not {expected:?}");
-        }
-        if disk == "sound" {
-            site.on(&["node-0"], TestCluster::kill);
-            _ = std::fs::remove_dir_all(&spool);
-            std::fs::write(&spool, "no folder can be made here").unwrap();
-            site.on(&["node-0"], TestCluster::start);
-            ann.session().await.unwrap();
-        }
-    }
 }
 
 /// Returns what the log may count. That is exactly `times`, unless a stall has made the client send a
@@ -72,29 +38,36 @@ async fn ask_repeatedly(client: &Client, path: &str, times: u32) -> RangeInclusi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn uploads_refusals_and_counts_stay_in_the_log_when_their_machine_is_destroyed() {
-    let site = Site::start(1).await;
+async fn uploads_refusals_and_repeats_stay_in_the_log_when_their_machine_is_destroyed() {
+    let (site, gate) = Site::with_gate(1).await;
+    let recording = site.record_echo(1).await;
     let ann = site.through_as(0, &site.token_for("ann").await.secret);
-    site.on(GATEWAYS, TestCluster::kill);
-    assert_eq!(code(get(&ann, "/v1/recordings/guess").await), ErrorCode::UnknownRecording);
-    assert_eq!(code(get(&ann, "/v1/tokens").await), ErrorCode::Forbidden);
-    let begin = |node: &Node| node.request(Method::POST, "/v1/uploads").json(&"no upload");
-    assert_eq!(code(ann.json::<()>(begin).await), ErrorCode::MalformedRequest);
-    // More than etcd would count in place of a slow disk.
-    let asked = *ask_repeatedly(&ann, "/v1/session", 300).await.start();
-    destroy_machine(&site, 0);
-    site.on(GATEWAYS, TestCluster::start);
-    site.on(&["node-0"], TestCluster::start);
-    let logged = entries(&site, "--user ann").await;
-    let count = |request: &str| -> u32 {
+    let counted = ask_repeatedly(&ann, "/v1/queries?user=counted", 300).await;
+    let count = async |request: &str| -> u32 {
+        let logged = entries(&site, "--user ann").await;
         logged.iter().filter(|it| it.action.request == request).map(|it| it.count).sum()
     };
-    for request in ["GET /v1/recordings/guess", "GET /v1/tokens", "POST /v1/uploads"] {
-        assert!(count(request) > 0, "{request} is not in {logged:?}");
+    assert!(counted.contains(&count("GET /v1/queries?user=counted").await));
+
+    // From here on the entries get no further than the ledger.
+    gate.hold("audit");
+    assert_eq!(code(get(&ann, "/v1/recordings/guess").await), ErrorCode::UnknownRecording);
+    assert_eq!(code(get(&ann, "/v1/audit").await), ErrorCode::Forbidden);
+    let begin = |node: &Node| node.request(Method::POST, "/v1/uploads").json(&"no upload");
+    assert_eq!(code(ann.json::<()>(begin).await), ErrorCode::MalformedRequest);
+    // This error tells of the recording.
+    let crash = format!("/v1/recordings/{recording}/crash");
+    assert_eq!(code(get(&ann, &crash).await), ErrorCode::UnknownEvent);
+    let repeated = ask_repeatedly(&ann, "/v1/queries", 300).await;
+    destroy_machine(&site, 0);
+    gate.release();
+    site.on(&["node-0"], TestCluster::start);
+    let crash = format!("GET {crash}");
+    for request in ["GET /v1/recordings/guess", "GET /v1/audit", "POST /v1/uploads", &crash] {
+        eventually(request, async || count(request).await > 0).await;
     }
-    contrail_testkit::open_bug("K19", "uncounted", || {
-        assert!(count("GET /v1/session") >= asked, "a repeat is uncounted")
-    });
+    assert!((1..=*repeated.end()).contains(&count("GET /v1/queries").await));
+    assert!(counted.contains(&count("GET /v1/queries?user=counted").await));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -161,63 +134,41 @@ async fn reads_stay_in_the_log_when_their_machine_is_destroyed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn thousands_of_reads_without_the_store_cost_etcd_few_commits_and_hide_no_later_read() {
-    let site = Site::start(1).await;
-    let (busy, secret) = (site.record_echo(1).await, site.record_echo(2).await);
-    let etcd = connect_to_etcd(&site).await;
-    let ann = site.through_as(0, site.ok("token issue ann --administrator", "").await.trim());
-    site.on(GATEWAYS, TestCluster::kill);
-    for number in 0..3000 {
-        get(&ann, &format!("/v1/recordings/{busy}?{number}")).await.unwrap();
-    }
-    get(&ann, &format!("/v1/recordings/{secret}")).await.unwrap();
-    let mirrored = async || until_ok("the commits", async || etcd.list(MIRRORED).await).await;
-    let commits = mirrored().await;
-    let bytes: usize = commits.iter().map(|commit| commit.value().len()).sum();
-    println!("{} commits of {bytes} bytes", commits.len());
-    assert!(commits.len() < 300 && bytes < 100_000);
-
-    destroy_machine(&site, 0);
-    site.on(GATEWAYS, TestCluster::start);
-    site.on(&["node-0"], TestCluster::start);
-    let logged = entries(&site, &format!("--user ann --recording {secret}")).await;
-    assert!(logged.iter().any(|entry| entry.action.request.starts_with("GET /v1/recordings/")));
-    eventually("etcd keeps no entry", async || mirrored().await.is_empty()).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_error_that_tells_of_a_recording_stays_in_the_log_when_its_machine_is_destroyed() {
+async fn without_the_store_nothing_tells_of_a_recording_but_tokens_can_be_revoked() {
     let site = Site::start(1).await;
     let recording = site.record_echo(1).await;
-    let ann = site.through_as(0, &site.token_for("ann").await.secret);
-    site.ok(&format!("recordings share {recording} user:ann"), "").await;
+    let (ann, leaver) = (site.token_for("ann").await, site.token_for("leaver").await);
+    let ann = site.through_as(0, &ann.secret).with_retry_timeout(Duration::ZERO);
     let crash = format!("/v1/recordings/{recording}/crash");
     // The node keeps the recording open, and so needs no store for it later.
     assert_eq!(code(get(&site.client, &crash).await), ErrorCode::UnknownEvent);
     site.on(GATEWAYS, TestCluster::kill);
-    // Ann uses up her allowance in etcd, which is not renewed once a round waits for the store.
-    let began = Instant::now();
-    for number in (0..).take_while(|_| began.elapsed().as_secs() < 5).chain(-300..0) {
-        get(&ann, &format!("/v1/session?{number}")).await.unwrap();
+    for path in [crash, format!("/v1/recordings/{recording}"), "/v1/queries".into()] {
+        let reply = get(&ann, &path).await;
+        assert!(matches!(reply, Err(Error::Unreachable(_))), "{path}: {reply:?}");
     }
-    assert_eq!(code(get(&ann, &crash).await), ErrorCode::UnknownEvent);
+    let revocation = site.run("token revoke --user leaver", "").await;
+    assert_eq!(revocation.status.code(), Some(75), "{revocation:?}");
+    assert_eq!(
+        code(site.through_as(0, &leaver.secret).session().await),
+        ErrorCode::Unauthenticated
+    );
 
-    destroy_machine(&site, 0);
     site.on(GATEWAYS, TestCluster::start);
-    site.on(&["node-0"], TestCluster::start);
-    let logged = entries(&site, &format!("--user ann --recording {recording}")).await;
-    assert!(logged.iter().any(|entry| entry.action.request.ends_with("/crash")), "{logged:?}");
+    let logged = entries(&site, "--user administrator").await;
+    let request = format!("DELETE /v1/tokens/{}", leaver.token.id);
+    assert!(logged.iter().any(|entry| entry.action.request == request), "{logged:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_administrators_read_is_logged_though_no_memory_is_left_for_entries() {
-    let site = Site::start(1).await;
+    let (site, gate) = Site::with_gate(1).await;
     let recording = site.record_echo(1).await;
     let as_user = site.through_as(0, &site.token_for("ann").await.secret);
     let as_user = as_user.with_retry_timeout(Duration::ZERO);
     let as_administrator =
         site.through_as(0, site.ok("token issue ann --administrator", "").await.trim());
-    site.on(GATEWAYS, TestCluster::kill);
+    gate.hold("audit");
     let is_refused = async |number: u32| {
         let reply = get(&as_user, &format!("/v1/session?{number}{}", "x".repeat(2040))).await;
         reply.is_err_and(|error| error.to_string().contains("await the audit log"))
@@ -228,28 +179,11 @@ async fn an_administrators_read_is_logged_though_no_memory_is_left_for_entries()
     assert!(rest.any(async |is_refused| is_refused).await, "there is room again");
     get(&as_administrator, &format!("/v1/recordings/{recording}")).await.unwrap();
 
-    site.on(GATEWAYS, TestCluster::start);
+    gate.release();
     eventually("the read is logged", async || {
         !entries(&site, &format!("--user ann --recording {recording}")).await.is_empty()
     })
     .await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_read_that_waits_for_its_entry_is_sent_elsewhere_once_the_node_has_lost_etcd() {
-    let site = Site::start(1).await;
-    let (secret, url) = (site.token_for("ann").await.secret, &site.settings_for(0).nodes[0]);
-    let http = trusting(&site).build().unwrap();
-    site.on(&["etcd-0"], TestCluster::kill);
-    eventually("etcd has a leader", async || get(&site.client, "/v1/tokens").await.is_ok()).await;
-    get(&site.through_as(0, &secret), "/v1/session?first").await.unwrap();
-    site.on(&["etcd-1"], TestCluster::pause);
-    // Its commit would fail only after five seconds, with other words.
-    let reply =
-        http.get(format!("{url}/v1/session?second")).bearer_auth(secret).send().await.unwrap();
-    assert_eq!(reply.status(), reqwest::StatusCode::SERVICE_UNAVAILABLE);
-    let error = reply.text().await.unwrap();
-    assert!(error.contains("this node has lost etcd"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! What a query survives.
 //!
-//! Some steps need a query that is certain to be still running. They stall the store: an answer
+//! Some steps need a query that is certain to be still running. They hold back the store's `answers`: an answer
 //! too large for etcd then cannot be saved, however fast the machine.
 
 use std::{cell::Cell, fs, thread, time::Duration};
@@ -23,10 +23,11 @@ use tokio::{
 };
 
 use crate::harness::{
-    GATEWAYS, NodeTask, PROGRAM, Site, assert_answer, echo, ended, ended_or_at, eventually,
-    final_parts_in, oracle, parts_in, shuffle, within_limit,
+    NodeTask, PROGRAM, Site, assert_answer, echo, ended, ended_or_at, eventually, final_parts_in,
+    oracle, parts_in, shuffle, within_limit,
 };
 use crate::outages::until_a_fault_strikes;
+use crate::store_gate::StoreGate;
 
 type Fault = fn(&TestCluster, &str) -> anyhow::Result<()>;
 
@@ -284,7 +285,7 @@ async fn any_member_of_etcd_may_be_paused(site: &Site, recording: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn queries_change_hands_while_nobody_watches() {
-    let site = Site::start(3).await;
+    let (site, gate) = Site::with_gate(3).await;
     let recording = site.record_echo(100).await;
     let (large, expected) = echo(100);
     // Every node then has the chunks, so that only saving an answer needs the store.
@@ -292,7 +293,7 @@ async fn queries_change_hands_while_nobody_watches() {
         let id = site.through(node).submit(&recording, &large).await.unwrap().id;
         assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
     }
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let id = site.client.submit(&recording, &large).await.unwrap().id;
     assert_answer(&site.client, &id, &expected).await;
     assert_eq!(site.client.status(&id).await.unwrap().state, QueryState::Running);
@@ -305,40 +306,47 @@ async fn queries_change_hands_while_nobody_watches() {
         let before = site.client.status(&id).await.unwrap();
         site.on(&[&before.coordinator], fault);
         replaced(&site.client, &before).await;
-        restart_without_store(&site, &before.coordinator).await;
+        restart(&site, &before.coordinator).await;
     }
-    site.on(GATEWAYS, TestCluster::resume);
+    gate.release();
     assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
     assert_answer(&site.client, &id, &expected).await;
 
-    a_query_whose_stream_has_ended_cannot_be_cancelled(&site, &recording).await;
-    a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(&site).await;
-    a_query_that_only_ever_loses_coordinators_fails(&site, &recording, &large).await;
+    a_query_whose_stream_has_ended_cannot_be_cancelled(&site, &gate, &recording).await;
+    a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(&site, &gate).await;
+    a_query_that_only_ever_loses_coordinators_fails(&site, &gate, &recording, &large).await;
 }
 
-async fn a_query_whose_stream_has_ended_cannot_be_cancelled(site: &Site, recording: &str) {
+async fn a_query_whose_stream_has_ended_cannot_be_cancelled(
+    site: &Site,
+    gate: &StoreGate,
+    recording: &str,
+) {
     let (large, expected) = echo(100);
     for node in 0..3 {
         ended(&site.client, &site.through(node).submit(recording, &large).await.unwrap().id).await;
     }
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let id = site.client.submit(recording, &large).await.unwrap().id;
     assert_answer(&site.client, &id, &expected).await;
     assert_eq!(site.client.cancel(&id).await.unwrap().state, QueryState::Done);
-    site.on(GATEWAYS, TestCluster::resume);
+    gate.release();
     assert_answer(&site.through(1), &id, &expected).await;
 }
 
-async fn a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(site: &Site) {
+async fn a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(
+    site: &Site,
+    gate: &StoreGate,
+) {
     let (recording, (large, expected)) = (site.record_echo(101).await, echo(101));
     for node in 0..3 {
         ended(&site.client, &site.through(node).submit(&recording, &large).await.unwrap().id).await;
     }
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let id = site.client.submit(&recording, &large).await.unwrap().id;
     assert_answer(&site.client, &id, &expected).await;
     site.client.cancel(&id).await.unwrap();
-    site.on(GATEWAYS, TestCluster::resume);
+    gate.release();
     // Nobody reads before the recording is gone, since a reader would have the answer made again.
     let recording = recording.parse().unwrap();
     let is_deleted = async || site.client.delete_recording(recording).await.is_ok();
@@ -350,18 +358,19 @@ async fn a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(site
 
 async fn a_query_that_only_ever_loses_coordinators_fails(
     site: &Site,
+    gate: &StoreGate,
     recording: &str,
     query: &Query,
 ) {
     ended(&site.client, &site.through(0).submit(recording, query).await.unwrap().id).await;
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let mut status = site.through(0).submit(recording, query).await.unwrap();
     while status.state == QueryState::Running {
         assert!(status.attempts < 20, "it was never given up");
-        restart_without_store(site, &status.coordinator).await;
+        restart(site, &status.coordinator).await;
         status = replaced(&site.client, &status).await;
     }
-    site.on(GATEWAYS, TestCluster::resume);
+    gate.release();
     assert_eq!(status.error.unwrap().code, ErrorCode::Crashed);
     let output = site.run(&format!("results {}", status.id), "").await;
     assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
@@ -370,18 +379,18 @@ async fn a_query_that_only_ever_loses_coordinators_fails(
     assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
 }
 
-/// The query cannot end while the store is paused.
+/// The query cannot end while its answer is held back.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_coordinator_whose_lease_has_lapsed_goes_on_if_no_other_has_come() {
-    let site = Site::start(1).await;
+    let (site, gate) = Site::with_gate(1).await;
     let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
     ended(&site.client, &site.client.submit(&recording, &query).await.unwrap().id).await;
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let id = site.client.submit(&recording, &query).await.unwrap().id;
     site.on(&["node-0"], TestCluster::pause);
     let owner = format!("/contrail/owners/{id}");
     eventually("its lease lapses", async || site.etcd_get(&owner).await.is_none()).await;
-    site.on(GATEWAYS, TestCluster::resume);
+    gate.release();
     site.on(&["node-0"], TestCluster::resume);
     let status = ended(&site.client, &id).await;
     assert_eq!((status.state, status.attempts), (QueryState::Done, 1));
@@ -426,7 +435,7 @@ fn a_query_that_has_lost_two_coordinators_for_good_gets_a_third_within_seconds()
 
 /// Returns once another node has vouched for etcd. If all were restarted before that, none would
 /// answer until the store is back.
-async fn restart_without_store(site: &Site, node: &str) {
+async fn restart(site: &Site, node: &str) {
     site.on(&[node], TestCluster::kill);
     site.on(&[node], TestCluster::start);
     site.through(node["node-".len()..].parse().unwrap()).session().await.unwrap();

@@ -13,6 +13,7 @@ use crate::harness::{
     GATEWAYS, NodeTask, Site, assert_answer, echo, ended, eventually, spawn_node,
 };
 use crate::outages::until_a_fault_strikes;
+use crate::store_gate::StoreGate;
 use crate::strangers::trusting;
 
 /// What a coordinator logs when it lets go of its own accord.
@@ -70,8 +71,9 @@ async fn epochs_that_cannot_be_learned_are_unavailable_and_not_none() {
 /// logs are asked why it moved.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_coordinator_keeps_its_query_while_no_node_has_the_store() {
-    let site = Site::start(2).await;
-    let (id, expected) = query_that_waits_for(&site, GATEWAYS).await;
+    let (site, gate) = Site::with_gate(2).await;
+    let (recording, expected) = (warm_recording(&site).await, echo(100).1);
+    let id = query_that_waits_for(&site, &gate, &recording, GATEWAYS).await;
     let log_of = |name| fs::read_to_string(site.cluster.status(name).unwrap().log).unwrap();
     let has_logged = |name, words| log_of(name).contains(words);
     for name in ["node-0", "node-1"] {
@@ -90,7 +92,7 @@ async fn a_coordinator_keeps_its_query_while_no_node_has_the_store() {
 /// Node N knows only gateway N. Node-0 is a process, for the sake of its log.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {
-    let cluster = block_in_place(|| TestCluster::light(2)).unwrap();
+    let (cluster, gate) = StoreGate::with_cluster(2);
     let [mut stranded, mut sound] = [0, 1].map(|index| cluster.node_settings(index).unwrap());
     stranded.store.endpoints.truncate(1);
     sound.store.endpoints.truncate(1);
@@ -98,18 +100,14 @@ async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {
     let log = cluster.status("node-0").unwrap().log;
     let site = Site::around(cluster, 2).await;
 
-    let (id, expected) = query_that_waits_for(&site, &["gateway-0"]).await;
-    let sound = site.through(1);
-    let recording = sound.status(&id).await.unwrap().recording;
+    let (recording, expected, sound) = (warm_recording(&site).await, echo(100).1, site.through(1));
     // A stall may cost node-0 its lease, and so the query, before it has missed the store.
-    until_a_fault_strikes(async |trial| {
-        let id = match trial {
-            0 => id.clone(),
-            _ => site.through(0).submit(&recording, &echo(100).0).await.unwrap().id,
-        };
+    until_a_fault_strikes(async |_| {
+        let id = query_that_waits_for(&site, &gate, &recording, &["gateway-0"]).await;
         ended(&sound, &id).await;
         let has_let_go = fs::read_to_string(&log).unwrap().contains(CUT_OFF);
         assert_answer(&sound, &id, &expected).await;
+        site.on(&["gateway-0"], TestCluster::resume);
         has_let_go
     })
     .await;
@@ -183,18 +181,30 @@ async fn a_query_expires_though_the_first_reaper_has_no_store() {
     eventually("the query expires", is_gone).await;
 }
 
-/// Pauses the gateways, and has node-0 begin a query that needs them only to store its answer.
-/// Returns its ID and that answer.
-async fn query_that_waits_for(site: &Site, gateways: &[&str]) -> (String, String) {
-    let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
+/// A query about it needs the store only for its answer.
+async fn warm_recording(site: &Site) -> String {
+    let (recording, query) = (site.record_echo(100).await, echo(100).0);
     // A node remembers a graph, but not that there is none. Without one, node-0 could begin only if
     // some summary had happened to be made there.
     site.ok(&format!("link {recording} --policy {}", query.policy), "").await;
     for client in [site.through(1), site.through(0)] {
         ended(&client, &client.submit(&recording, &query).await.unwrap().id).await;
     }
+    recording
+}
+
+/// Has node-0 accept a query, and pauses the gateways before its answer is stored. Returns its ID.
+async fn query_that_waits_for(
+    site: &Site,
+    gate: &StoreGate,
+    recording: &str,
+    gateways: &[&str],
+) -> String {
+    gate.hold("answers");
+    let id = site.through(0).submit(recording, &echo(100).0).await.unwrap().id;
     site.on(gateways, TestCluster::pause);
-    (site.through(0).submit(&recording, &query).await.unwrap().id, expected)
+    gate.release();
+    id
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -38,6 +38,7 @@ mod slow_nodes;
 mod spools;
 mod stalls;
 mod starvation;
+mod store_gate;
 mod stored_answers;
 mod strangers;
 mod successors;

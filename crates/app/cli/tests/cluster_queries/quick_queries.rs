@@ -3,20 +3,22 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use contrail_api::{ErrorCode, GraphState, QueryState, QueryStatus};
+use contrail_api::{ErrorCode, GraphState, NewToken, QueryState, QueryStatus};
 use contrail_client::{Client, Error};
+use contrail_etcd::{Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_query::Policy;
 use contrail_store::Gateways;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
-use object_store::ObjectStore;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use tokio::time::sleep;
 
 use crate::access::connect_to_etcd;
 use crate::api::code;
 use crate::audit::{destroy_machine, entries};
-use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, within_limit};
+use crate::harness::{Site, assert_answer, echo, ended, eventually, within_limit};
+use crate::outages::until_ok;
 
 const ETCD: &[&str] = &["etcd-0", "etcd-1", "etcd-2"];
 
@@ -52,7 +54,7 @@ async fn ask_quickly(client: &Client, recording: &str) -> QueryStatus {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_quick_query_is_one_commit_with_its_audit_entry_and_stores_nothing() {
+async fn a_quick_query_is_one_commit_and_one_put_with_its_audit_entry() {
     let site = Site::start(2).await;
     let (recording, etcd) = (linked(&site, 1).await, connect_to_etcd(&site).await);
     let ann = site.through_as(0, &site.token_for("ann").await.secret);
@@ -81,19 +83,98 @@ async fn a_quick_query_is_one_commit_with_its_audit_entry_and_stores_nothing() {
         store.list(None).try_filter(|it| std::future::ready(it.location.as_ref().contains(id)));
     assert_eq!(objects.count().await, 0);
 
-    // Without the store, etcd keeps each entry. An equal request would share an earlier one's.
-    site.on(GATEWAYS, TestCluster::kill);
-    let shares_its_commit = async || {
+    // An equal request would share an earlier one's audit entry.
+    let shares_its_round = async || {
         let secret = site.token_for("bob").await.secret;
         let id = site.through_as(0, &secret).submit(&recording, &echo(1).0).await.unwrap().id;
-        let saved = etcd.get(&format!("/contrail/queries/{id}")).await.unwrap().unwrap();
-        let batches = etcd.list("/contrail/audit/unstored/").await.unwrap();
-        batches.iter().any(|batch| {
-            batch.mod_revision() == saved.create_revision()
-                && batch.value_str().unwrap().contains("POST /v1/queries")
-        })
+        ledger_objects_with(&site, &id).await.iter().any(|text| text.contains("POST /v1/queries"))
     };
-    eventually("a query and its audit entry have one revision", shares_its_commit).await;
+    eventually("a query and its audit entry are one object", shares_its_round).await;
+}
+
+/// The texts of the ledger's objects that name the query.
+async fn ledger_objects_with(site: &Site, id: &str) -> Vec<String> {
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    let number = u128::from_str_radix(id, 16).unwrap().to_string();
+    // An object may be merged into another before it is read.
+    let read_all = async || {
+        let read = async |object: ObjectMeta| store.get(&object.location).await?.bytes().await;
+        store.list(Some(&"ledger".into())).and_then(read).try_collect::<Vec<_>>().await
+    };
+    let texts = until_ok("the ledger is read", read_all).await;
+    let texts = texts.iter().map(|text| String::from_utf8_lossy(text).into_owned());
+    texts.filter(|text| text.contains(&number)).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_only_etcd_has_is_stored_before_any_reply_shows_it() {
+    let site = Site::start(1).await;
+    let (recording, etcd) = (linked(&site, 1).await, connect_to_etcd(&site).await);
+    let (client, (query, expected)) = (&site.client, echo(1));
+    let model =
+        ended(client, &client.submit_once(&recording, &query, "key").await.unwrap().id).await.id;
+    let saved = async |kind| etcd.get(&format!("/contrail/{kind}/{model}")).await.unwrap().unwrap();
+    let (record, answer) = (saved("queries").await, saved("answers").await);
+    let fields: serde_json::Value = record.json().unwrap();
+    for (number, way) in ["repeat", "status", "results", "cancel", "list"].into_iter().enumerate() {
+        // As if a node had died right after its commit.
+        let id = format!("{}{number:08}", &model[..24]);
+        let commit = [
+            TxnOp::put(format!("/contrail/queries/{id}"), record.value(), None),
+            TxnOp::put(format!("/contrail/answers/{id}"), answer.value(), None),
+            TxnOp::put(fields["idempotency_key"].as_str().unwrap(), format!("\"{id}\""), None),
+        ];
+        etcd.txn(Txn::new().and_then(commit)).await.unwrap();
+        match way {
+            "repeat" => {
+                assert_eq!(client.submit_once(&recording, &query, "key").await.unwrap().id, id)
+            }
+            "status" => assert_eq!(client.status(&id).await.unwrap().state, QueryState::Done),
+            "results" => assert_answer(client, &id, &expected).await,
+            "cancel" => assert_eq!(client.cancel(&id).await.unwrap().state, QueryState::Done),
+            _ => assert!(
+                client
+                    .queries(&Default::default())
+                    .await
+                    .unwrap()
+                    .queries
+                    .iter()
+                    .any(|it| it.id == id)
+            ),
+        }
+        assert!(!ledger_objects_with(&site, &id).await.is_empty(), "after a {way}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_acknowledged_while_the_store_takes_no_entries_and_an_accepted_query_goes_on() {
+    let (site, gate) = Site::with_gate(1).await;
+    let (recording, client) = (linked(&site, 100).await, &site.client);
+    ask_quickly(client, &recording).await;
+    gate.hold("answers");
+    let accepted = client.submit(&recording, &echo(100).0).await.unwrap().id;
+    gate.hold("ledger");
+    let has_ended = async || site.etcd_get(&format!("/contrail/ended/{accepted}")).await.is_some();
+    eventually("the accepted query ends", has_ended).await;
+
+    let (impatient, query) = (client.clone().with_retry_timeout(Duration::ZERO), echo(1).0);
+    let token = NewToken { user: "ann".into(), ..NewToken::default() };
+    for _ in ["the first request", "its repeat"] {
+        let outcomes = tokio::join!(
+            impatient.submit_once(&recording, &query, "key"),
+            impatient.status(&accepted),
+            impatient.issue_token(&token),
+        );
+        let refusals = [outcomes.0.err(), outcomes.1.err(), outcomes.2.err()];
+        assert!(
+            refusals.iter().all(|it| matches!(it, Some(Error::Unreachable(_)))),
+            "{refusals:?}"
+        );
+    }
+    gate.release();
+    let id = client.submit_once(&recording, &query, "key").await.unwrap().id;
+    assert_answer(client, &id, &echo(1).1).await;
+    assert_answer(client, &accepted, &echo(100).1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,10 +9,7 @@ use contrail_api::{ClaimChoice, ErrorCode, QueryState, SignOnGrant, SignOnOutcom
 use contrail_client::Client;
 use contrail_etcd::{Compare, CompareOp, DeleteOptions, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
-use contrail_store::Gateways;
-use futures::TryStreamExt;
 use object_store::memory::InMemory;
-use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::json;
 use tokio::task::block_in_place;
 
@@ -95,23 +92,6 @@ async fn sign_on_as(
         SignOnOutcome::Issued(issued) => site.through_as(0, &issued.secret),
         pending => panic!("{pending:?}"),
     })
-}
-
-/// `id` is that of a token or a query.
-async fn await_ledger(site: &Site, id: &str) {
-    // The ledger has a query's ID as a number.
-    let id = id
-        .parse::<contrail_engine::QueryId>()
-        .ok()
-        .filter(|_| id.len() > 16)
-        .map_or(id.into(), |query| query.0.to_string());
-    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
-    let has_id = async |object: object_store::ObjectMeta| {
-        let text = async { store.get(&object.location).await?.bytes().await };
-        text.await.is_ok_and(|text| String::from_utf8_lossy(&text).contains(&id))
-    };
-    let is_stored = async || store.list(Some(&"ledger".into())).try_any(has_id).await.unwrap();
-    eventually("the store has its entry", is_stored).await;
 }
 
 /// A node remembers the revocations that it has seen, and its successor has seen none.
@@ -245,23 +225,22 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_query_is_adopted_and_no_token_is_called_unknown_during_a_recovery() {
-    let site = Site::with_settings(1, |it| it.limits.client_timeout_seconds = 3600).await;
+    let limits = contrail_settings::Limits { client_timeout_seconds: 3600, ..Default::default() };
+    let (site, gate) = Site::with_gate_and_limits(1, limits).await;
     let (etcd, recording) = (connect_to_etcd(&site).await, site.record_echo(100).await);
     Snapshot::once_started(&etcd).await;
     // The node then has the chunks, so that only saving an answer needs the store.
     let (large, expected) = echo(100);
     ended(&site.client, &site.client.submit(&recording, &large).await.unwrap().id).await;
-    site.await_witness().await;
-    site.on(GATEWAYS, TestCluster::pause);
+    gate.hold("answers");
     let query = site.client.submit(&recording, &large).await.unwrap().id;
     // The recovery stands still, as if its node were paused.
     let rebuilder = "/contrail/catalog/rebuilder";
     etcd.txn(Txn::new().and_then([TxnOp::put(rebuilder, "", None)])).await.unwrap();
     let snapshot = Snapshot::take(&etcd).await;
-    site.on(GATEWAYS, TestCluster::resume);
+    gate.release();
     let done = ended(&site.client, &query).await;
     let ann = site.token_for("ann").await;
-    await_ledger(&site, &ann.token.id).await;
     let (_sender, body) = futures::channel::mpsc::channel::<std::io::Result<Vec<u8>>>(0);
     let url = format!("{}/v1/uploads", site.settings_for(0).nodes[0]);
     let request = trusting(&site).build().unwrap().post(url).bearer_auth(&ann.secret).json(&());
@@ -321,7 +300,6 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
 
     for steps in RESTORE_ORDERS {
         let later = site.token_for("since-the-backup").await.token;
-        await_ledger(&site, &later.id).await;
         let unstored = site.token_for("at-the-last-moment").await.token;
         Snapshot::default().restore(&etcd).await;
         let mut sessions = vec![session.clone()];
@@ -365,60 +343,15 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
 async fn an_acknowledged_query_outlasts_a_rollback_of_all_of_etcd() {
     let site = Site::start(1).await;
     let (etcd, recording) = (connect_to_etcd(&site).await, site.record_echo(1).await);
-    for is_store_away in [false, true] {
-        let snapshot = Snapshot::once_started(&etcd).await;
-        let query = site.client.submit(&recording, &echo(1).0).await.unwrap().id;
-        let done = ended(&site.client, &query).await;
-        if is_store_away {
-            site.on(GATEWAYS, TestCluster::kill);
-        }
-        let token = site.token_for("ann").await;
-        // Whichever has the token has the query too, since a node keeps its entries in order.
-        let has_token = |text: &[u8]| String::from_utf8_lossy(text).contains(&token.token.id);
-        if is_store_away {
-            let folder = site.cluster.node_settings(0).unwrap().data.join("ledger");
-            let files = || std::fs::read_dir(&folder).into_iter().flatten().flatten();
-            let is_spooled =
-                async || files().flat_map(|it| std::fs::read(it.path())).any(|it| has_token(&it));
-            eventually("the node's disk has the token", is_spooled).await;
-            site.on(&["node-0"], TestCluster::kill);
-            site.on(GATEWAYS, TestCluster::start);
-        } else {
-            await_ledger(&site, &token.token.id).await;
-            destroy_machine(&site, 0);
-        }
-        snapshot.restore(&etcd).await;
-        site.on(&["node-0"], TestCluster::begin_start);
-        let ann = site.through_as(0, &token.secret);
-        let state = async || site.client.status(&query).await.map(|it| it.state).ok();
-        let is_back = async || ann.session().await.is_ok() && state().await == Some(done.state);
-        // What only a node's disk has comes back when that node has read it.
-        if is_store_away {
-            eventually("the token and the query are back", is_back).await;
-        }
-        assert!(is_back().await);
-        assert_answer(&site.client, &query, &echo(1).1).await;
-        assert!(etcd.get(contrail_etcd::LOST_KEY).await.unwrap().is_some(), "it went unnoticed");
-    }
-    a_query_that_only_a_repeat_has_acknowledged_reaches_the_ledger(&site, &etcd, &recording).await;
-}
-
-async fn a_query_that_only_a_repeat_has_acknowledged_reaches_the_ledger(
-    site: &Site,
-    etcd: &Etcd,
-    recording: &str,
-) {
-    let submit = async || site.client.submit_once(recording, &echo(1).0, "key").await.unwrap().id;
-    let model = ended(&site.client, &submit().await).await.id;
-    let record = etcd.get(&format!("/contrail/queries/{model}")).await.unwrap().unwrap();
-    // As if a node had died right after its commit.
-    let (id, fields) =
-        (format!("{}0000", &model[..28]), record.json::<serde_json::Value>().unwrap());
-    let commit = [
-        TxnOp::put(format!("/contrail/queries/{id}"), record.value(), None),
-        TxnOp::put(fields["idempotency_key"].as_str().unwrap(), json!(id).to_string(), None),
-    ];
-    etcd.txn(Txn::new().and_then(commit)).await.unwrap();
-    assert_eq!(submit().await, id);
-    await_ledger(site, &id).await;
+    let snapshot = Snapshot::once_started(&etcd).await;
+    let query = site.client.submit(&recording, &echo(1).0).await.unwrap().id;
+    let done = ended(&site.client, &query).await;
+    let token = site.token_for("ann").await;
+    destroy_machine(&site, 0);
+    snapshot.restore(&etcd).await;
+    site.on(&["node-0"], TestCluster::begin_start);
+    site.through_as(0, &token.secret).session().await.unwrap();
+    assert_eq!(site.client.status(&query).await.unwrap().state, done.state);
+    assert_answer(&site.client, &query, &echo(1).1).await;
+    assert!(etcd.get(contrail_etcd::LOST_KEY).await.unwrap().is_some(), "it went unnoticed");
 }

@@ -16,7 +16,6 @@ use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::json;
-use tokio::task::block_in_place;
 
 use crate::api::code;
 use crate::greedy_users::metric;
@@ -24,6 +23,7 @@ use crate::harness::{
     GATEWAYS, NodeTask, Site, about_first, assert_answer, echo, ended, eventually, parts_in,
     shuffle, within_limit,
 };
+use crate::store_gate::StoreGate;
 
 /// Their answer has 10 MB of text.
 const ECHOES: u64 = 700;
@@ -36,17 +36,18 @@ const NO_WRITES: f64 = 0.93;
 /// One node, which forgets what it has in memory when it is started again.
 struct Bench {
     site: Site,
+    gate: StoreGate,
     node: NodeTask,
     settings: NodeSettings,
 }
 
 impl Bench {
     async fn start(limits: Limits) -> Bench {
-        let cluster = block_in_place(|| TestCluster::light(1)).unwrap();
+        let (cluster, gate) = StoreGate::with_cluster(1);
         let mut settings = cluster.node_settings(0).unwrap();
         settings.limits = Limits { link_after_queries: false, ..limits };
         let node = NodeTask::start(settings.clone());
-        Bench { site: Site::around(cluster, 1).await, node, settings }
+        Bench { site: Site::around(cluster, 1).await, gate, node, settings }
     }
 
     async fn restart(&mut self) {
@@ -107,11 +108,12 @@ impl Bench {
     async fn promise_answer_and_stop(&mut self, recording: &str) -> String {
         let (site, (query, expected)) = (&self.site, echo(ECHOES));
         ended(&site.client, &site.client.submit(recording, &query).await.unwrap().id).await;
-        site.on(GATEWAYS, TestCluster::pause);
+        self.gate.hold("answers");
         let id = site.client.submit(recording, &query).await.unwrap().id;
         assert_answer(&site.client, &id, &expected).await;
         self.node.stop().await;
         site.on(GATEWAYS, TestCluster::kill);
+        self.gate.release();
         site.on(GATEWAYS, TestCluster::start);
         id
     }
@@ -390,11 +392,11 @@ async fn the_parts_of_a_query_that_has_no_answer_are_deleted() {
     bench.await_parts(&kept, 3).await;
 
     // The part stands for one that a coordinator wrote before it died.
-    bench.site.on(GATEWAYS, TestCluster::pause);
+    bench.gate.hold("answers");
     let id = client.submit(&recording, &query).await.unwrap().id;
     assert_eq!(client.cancel(&id).await.unwrap().state, QueryState::Cancelled);
     bench.node.stop().await;
-    bench.site.on(GATEWAYS, TestCluster::resume);
+    bench.gate.release();
     let (store, part) = (Gateways::connect(&bench.settings.store), format!("answers/{id}/000000"));
     store.unwrap().put(&part.into(), "part".into()).await.unwrap();
     bench.node = NodeTask::start(bench.settings.clone());
@@ -439,15 +441,19 @@ async fn revoking_a_token_ends_its_queries_and_no_others() {
     let [leaked, sound] = [site.token_for("ann").await, site.token_for("ann").await];
     site.await_witness().await;
     // No answer can be stored now, so both queries keep running.
-    site.on(GATEWAYS, TestCluster::pause);
+    bench.gate.hold("answers");
     let stopped = site.through_as(0, &leaked.secret).submit(&recording, &query).await.unwrap().id;
     let spared = site.through_as(0, &sound.secret).submit(&recording, &query).await.unwrap().id;
-    site.client.revoke_token(&leaked.token.id).await.unwrap();
+    site.on(GATEWAYS, TestCluster::pause);
+    assert!(site.client.revoke_token(&leaked.token.id).await.unwrap().pending);
+    let has_stopped = async || site.etcd_get(&format!("/contrail/ended/{stopped}")).await.is_some();
+    eventually("the query is stopped without the store", has_stopped).await;
+    site.on(GATEWAYS, TestCluster::resume);
     let status = ended(&site.client, &stopped).await;
     assert_eq!(status.state, QueryState::Failed, "nobody asked to cancel it");
     let error = status.error.unwrap();
     assert!(error.code == ErrorCode::Forbidden && error.message.contains("revoked"), "{error}");
-    site.on(GATEWAYS, TestCluster::resume);
+    bench.gate.release();
     assert_answer(&site.client, &spared, &expected).await;
 }
 

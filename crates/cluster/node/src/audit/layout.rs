@@ -9,7 +9,6 @@ use object_store::{ObjectStore, ObjectStoreExt};
 
 use super::to_json;
 use crate::queries::unix_milliseconds;
-use crate::spool::RoundId;
 use crate::stored::unavailable;
 
 const PREFIX: &str = "audit";
@@ -18,11 +17,11 @@ const ENTRIES_PER_OBJECT: usize = 1000;
 const OBJECTS_PER_PAGE: usize = 64;
 const HOUR_MILLISECONDS: u64 = 3_600_000;
 
-/// An object's name follows from its round and its content. So storing a round again changes
-/// nothing, and a part of it from an old disk cannot replace the whole.
-pub(super) async fn store_round(
+/// An object's name follows from `id` and its content. So storing the entries again changes
+/// nothing, and a part of them from an old disk cannot replace the whole.
+pub(super) async fn store_entries(
     store: &dyn ObjectStore,
-    round: RoundId,
+    id: u64,
     entries: &[AuditEntry],
 ) -> Result<(), ApiError> {
     for entries in entries.chunks(ENTRIES_PER_OBJECT) {
@@ -32,7 +31,7 @@ pub(super) async fn store_round(
             lines.push(b'\n');
         }
         let newest = entries.iter().map(|entry| entry.unix_milliseconds.0).max().unwrap_or(0);
-        let hash = blake3::Hasher::new().update(&round.0.to_le_bytes()).update(&lines).finalize();
+        let hash = blake3::Hasher::new().update(&id.to_le_bytes()).update(&lines).finalize();
         let path = format!("{}-{}", name_at(newest), &hash.to_hex()[..16]).into();
         store.put(&path, Bytes::from(lines).into()).await.map_err(unavailable)?;
     }

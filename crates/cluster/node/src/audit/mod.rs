@@ -1,44 +1,37 @@
 //! The audit log: who read and asked what.
 //!
-//! Before a response leaves, its entry goes to the node's own log and to its [`Spool`], and a copy
-//! goes to the [`mirror`] in etcd. Within seconds the entry is in the store. Entries that
-//! wait for the store are charged to their user's memory, and stored ones to the user's [`budget`].
-//! A user who has passed either is refused. So no flood, outage or lost machine lets a user read
+//! Before a response leaves, its entry is in the node's own log, and a copy is in the store, in a round of the
+//! [ledger](crate::ledger). Equal requests within a few seconds share one copy. Then the node writes its entries,
+//! with their statuses and counts, to the audit log's own folder, and the rounds go. If the node is lost before
+//! that, another moves the copies there.
+//!
+//! Entries that wait for that folder are charged to their user's memory, and stored ones to the user's
+//! [`budget`]. A user who has passed either is refused. So no flood, outage or lost machine lets a user read
 //! without a trace, or fill the store.
 
 mod budget;
 mod layout;
-mod mirror;
 mod run_search;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use contrail_api::{ApiError, AuditEntry, AuditFilter, AuditPage, AuditedAction};
 use contrail_catalog::Catalog;
 use contrail_etcd::Etcd;
-use contrail_peers::Roster;
 use object_store::ObjectStore;
 use serde::Serialize;
 
 use self::budget::Budgets;
-pub(crate) use self::mirror::Process;
-use self::mirror::{Fingerprint, Mirror};
 use self::run_search::RunSearches;
-use crate::group_commit::{Applied, Change};
+use crate::ledger::{Ledger, Ticket};
 use crate::queries::unix_milliseconds;
 use crate::quota::Permit;
-use crate::spool::{RoundId, Spool, sound_lines};
-use crate::stored::unavailable;
 
-/// An entry may wait for a write beside this, and must be in the store within five seconds.
-const STORE_INTERVAL: Duration = Duration::from_secs(4);
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
-/// How often one node looks in etcd for the entries of nodes that have been lost.
-const RECOVERY_INTERVAL: Duration = Duration::from_secs(30);
+/// The status of a copy, whose response may not exist yet. HTTP calls it "Processing".
+const OUTCOME_UNKNOWN: u16 = 102;
 const TEXT_BYTES_MAX: usize = 2 << 10;
 /// What an entry takes besides its texts.
 const FIXED_ENTRY_BYTES: u64 = 512;
@@ -48,64 +41,55 @@ const CLAIM_BYTES: u64 = 64;
 /// Reserve this much before handling a request.
 pub(crate) const ENTRY_BYTES_MAX: u64 =
     FIXED_ENTRY_BYTES + 2 * TEXT_BYTES_MAX as u64 + CLAIMS_MAX as u64 * CLAIM_BYTES;
-/// A repeat takes a line in the spool, and the user's memory bounds that too.
-const REPEAT_BYTES: u64 = 16;
 
 pub(crate) struct AuditLog {
     node: String,
     store: Arc<dyn ObjectStore>,
-    spool: Spool,
-    mirror: Mirror,
+    ledger: Arc<Ledger>,
     budgets: Budgets,
     run_searches: RunSearches,
-    current: Mutex<Round>,
-    unstored: tokio::sync::Mutex<Unstored>,
-    /// Held during [`AuditLog::recover`].
-    recovering: tokio::sync::Mutex<()>,
+    current: Mutex<Period>,
+    /// The periods that have ended, and that the store has not acknowledged yet.
+    unstored: tokio::sync::Mutex<VecDeque<Unstored>>,
 }
 
-/// The entries since the last time of storing.
-struct Round {
-    id: RoundId,
+/// The requests since the last time of storing.
+#[derive(Default)]
+struct Period {
     entries: HashMap<AuditedAction, Waiting>,
+    copies: HashMap<Fingerprint, Ticket>,
 }
 
 struct Waiting {
-    /// Its place in the round.
+    /// Its place in the period.
     number: usize,
     unix_milliseconds: u64,
     count: u32,
     memory: Option<Permit>,
 }
 
-/// The rounds that the store has not acknowledged yet.
-#[derive(Default)]
 struct Unstored {
-    own: VecDeque<(RoundId, Vec<AuditEntry>, Vec<Option<Permit>>)>,
-    /// In the spool, from earlier processes.
-    inherited: Vec<RoundId>,
-    /// How many requests the inherited rounds that are now stored count. Their copies in etcd add nothing.
-    inherited_counts: HashMap<Fingerprint, u32>,
+    /// Tells its objects from others with the same content.
+    id: u64,
+    entries: Vec<AuditEntry>,
+    _memory: Vec<Option<Permit>>,
 }
 
+/// Equal for entries that differ only in their time and their response.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Fingerprint(blake3::Hash);
+
 impl AuditLog {
-    pub(crate) fn new(
-        process: Process,
-        etcd: Etcd,
-        store: Arc<dyn ObjectStore>,
-        spool: PathBuf,
-    ) -> AuditLog {
-        let (spool, inherited) = Spool::open(spool);
+    pub(crate) fn new(node: String, store: Arc<dyn ObjectStore>, ledger: Arc<Ledger>) -> AuditLog {
+        let (budgets, current, unstored) = Default::default();
         AuditLog {
-            node: process.node.clone(),
+            node,
             store,
-            spool,
-            mirror: Mirror::new(etcd, process),
-            budgets: Budgets::default(),
+            ledger,
+            budgets,
             run_searches: RunSearches::new(),
-            current: Round::new().into(),
-            unstored: Unstored { inherited, ..Unstored::default() }.into(),
-            recovering: Default::default(),
+            current,
+            unstored,
         }
     }
 
@@ -131,15 +115,10 @@ impl AuditLog {
 
     fn add(&self, mut action: AuditedAction, memory: Option<Permit>, is_kept: bool) {
         let bytes = shorten(&mut action);
-        let mut round = self.current.lock().unwrap();
-        let (id, number) = (round.id, round.entries.len());
-        if let Some(equal) = round.entries.get_mut(&action) {
+        let mut period = self.current.lock().unwrap();
+        let number = period.entries.len();
+        if let Some(equal) = period.entries.get_mut(&action) {
             equal.count = equal.count.saturating_add(1);
-            drop(memory);
-            let bytes = bytes + u64::from(equal.count) * REPEAT_BYTES;
-            if equal.memory.as_ref().is_some_and(|memory| memory.try_resize(bytes).is_ok()) {
-                self.spool.append(id, &spooled(equal.number, &[]));
-            }
             return;
         }
         if let Some(memory) = &memory {
@@ -150,76 +129,32 @@ impl AuditLog {
                 Waiting { number, unix_milliseconds: unix_milliseconds(), count: 1, memory };
             let json = to_json(&self.entry(action.clone(), &entry));
             self.budgets.charge(&action.user, json.len() as u64);
-            self.spool.append(id, &spooled(number, &json));
-            round.entries.insert(action.clone(), entry);
+            period.entries.insert(action.clone(), entry);
         }
-        drop(round);
+        drop(period);
         let AuditedAction { user, token, request, status, recording, query, detail, .. } = action;
         tracing::info!(target: "audit", user, token, request, status, recording, query, detail, "request");
     }
 
-    /// Puts an action into the next commit, so that [`AuditLog::secure`] may need none of its own.
+    /// Puts a copy into the ledger's next round, so that [`AuditLog::secure`] may need no round of its own.
     pub(crate) fn announce(&self, action: AuditedAction) {
-        self.mirror.announce(self.entry_for_mirror(action));
+        _ = self.copy(action);
     }
 
-    /// Begins that commit, which then runs beside the request's work.
-    pub(crate) fn commit_announced(&self) {
-        self.mirror.flush();
+    /// Begins that round, which then runs beside the request's work.
+    pub(crate) fn store_announced(&self) {
+        self.ledger.flush();
     }
 
-    /// Makes `change` in one commit with the announced actions, and with other requests' changes.
-    pub(crate) async fn commit_with_announced(&self, change: Change) -> Applied {
-        self.mirror.commit_with(change).await
+    /// Returns once the store has an action that has been recorded. After an error, no data may be sent.
+    pub(crate) async fn secure(&self, action: AuditedAction) -> Result<(), ApiError> {
+        self.ledger.until_stored(self.copy(action)?).await
     }
 
-    /// Returns once an action that has been recorded would outlive this machine. After an error, no
-    /// data may be sent. `route` is the request without its IDs and parameters.
-    pub(crate) async fn secure(&self, action: AuditedAction, route: &str) -> Result<(), ApiError> {
-        let (is_spooled, entry) = (self.spool.confirm().await, self.entry_for_mirror(action));
-        self.mirror.count(&entry, is_spooled);
-        self.mirror.secure(entry, route).await
-    }
-
-    /// For a refusal that must not wait for etcd. Its route and recording get there with the next commit.
-    pub(crate) async fn secure_soon(&self, action: AuditedAction, route: &str) {
-        self.announce(by_route(action, route));
-        self.commit_announced();
-        self.spool.confirm().await;
-    }
-
-    /// Never returns.
-    pub(crate) async fn run(&self, roster: &Roster) {
-        tokio::join!(
-            self.mirror.keep_committing(),
-            self.keep_storing(),
-            self.keep_recovering(roster)
-        );
-    }
-
-    async fn keep_storing(&self) {
-        loop {
-            let next_round = tokio::time::sleep(STORE_INTERVAL);
-            if let Err(error) = self.store_waiting().await {
-                tracing::warn!(%error, "cannot store the audit log yet");
-            }
-            next_round.await;
-        }
-    }
-
-    /// Every node recovers once, for its own earlier processes. After that only the first node does.
-    async fn keep_recovering(&self, roster: &Roster) {
-        while self.recover(roster).await.is_err() {
-            tokio::time::sleep(STORE_INTERVAL).await;
-        }
-        loop {
-            tokio::time::sleep(RECOVERY_INTERVAL).await;
-            if roster.place_for_duties() == Some(0)
-                && let Err(error) = self.recover(roster).await
-            {
-                tracing::debug!(%error, "cannot look for the audit entries of lost nodes now");
-            }
-        }
+    /// For a response that must not wait for the store.
+    pub(crate) fn secure_soon(&self, action: AuditedAction) {
+        self.announce(action);
+        self.store_announced();
     }
 
     /// Never returns.
@@ -232,59 +167,31 @@ impl AuditLog {
         }
     }
 
+    /// Ends the period. Once this has succeeded, nobody needs the copies that were stored before the call.
     pub(crate) async fn store_waiting(&self) -> Result<(), ApiError> {
         let mut unstored = self.unstored.lock().await;
-        // The generation ends before the round does, so no later round's entry relies on it.
-        if unstored.own.is_empty() {
-            self.mirror.begin_generation();
-        }
-        let Round { id, entries } =
-            std::mem::replace(&mut *self.current.lock().unwrap(), Round::new());
+        let Period { entries, .. } = std::mem::take(&mut *self.current.lock().unwrap());
         if !entries.is_empty() {
             let mut entries = Vec::from_iter(entries);
             entries.sort_by_key(|(_, waiting)| waiting.number);
             let finish = |(action, waiting)| (self.entry(action, &waiting), waiting.memory);
-            let (entries, memory) = entries.into_iter().map(finish).unzip();
-            unstored.own.push_back((id, entries, memory));
+            let (entries, _memory) = entries.into_iter().map(finish).unzip();
+            unstored.push_back(Unstored { id: rand::random(), entries, _memory });
         }
-        while let Some((oldest, entries, _)) = unstored.own.front() {
-            let stored = layout::store_round(&*self.store, *oldest, entries).await;
-            stored.inspect_err(|_| self.spool.sync(id))?;
-            self.spool.remove(*oldest);
-            unstored.own.pop_front();
+        while let Some(Unstored { id, entries, .. }) = unstored.front() {
+            layout::store_entries(&*self.store, *id, entries).await?;
+            unstored.pop_front();
         }
-        while let Some(&round) = unstored.inherited.last() {
-            for entry in self.store_inherited(round).await? {
-                *unstored.inherited_counts.entry(Fingerprint::of(&entry)).or_default() +=
-                    entry.count;
-            }
-            unstored.inherited.pop();
-        }
-        self.mirror.delete_past_generations().await
+        Ok(())
     }
 
-    /// Stores this node's entries, and those that processes which have ended left in etcd.
-    pub(crate) async fn recover(&self, roster: &Roster) -> Result<(), ApiError> {
-        self.store_waiting().await?;
-        let _turn = self.recovering.lock().await;
-        for Process { id, node } in self.mirror.other_processes().await? {
-            if node != self.node && roster.departed(&[id]).await.map_err(unavailable)?.is_empty() {
-                continue;
-            }
-            let mut leftovers = self.mirror.leftovers_of(id).await?;
-            let mut inherited = self.unstored.lock().await.inherited_counts.clone();
-            leftovers.entries.retain_mut(|entry| {
-                let stored = inherited.entry(Fingerprint::of(entry)).or_default();
-                let common = entry.count.min(*stored);
-                (entry.count, *stored) = (entry.count - common, *stored - common);
-                entry.count > 0
-            });
-            // Two nodes that do this at once write the same objects.
-            layout::store_round(&*self.store, RoundId(id.0), &leftovers.entries).await?;
-            self.mirror.delete(leftovers).await?;
-        }
-        self.unstored.lock().await.inherited_counts = HashMap::new();
-        Ok(())
+    /// For entries that a process which has ended has left. To repeat this with the same `id` adds nothing.
+    pub(crate) async fn store_recovered(
+        &self,
+        id: u64,
+        entries: &[AuditEntry],
+    ) -> Result<(), ApiError> {
+        layout::store_entries(&*self.store, id, entries).await
     }
 
     /// `if_unclaimed` is the outcome if the filter names a recording on which no claim can be found.
@@ -299,25 +206,16 @@ impl AuditLog {
         }
     }
 
-    /// A file that cannot be read stays for the next start.
-    async fn store_inherited(&self, round: RoundId) -> Result<Vec<AuditEntry>, ApiError> {
-        match self.spool.read(round).await {
-            Ok(text) => {
-                let entries = spooled_entries(&text);
-                layout::store_round(&*self.store, round, &entries).await?;
-                self.spool.remove(round);
-                return Ok(entries);
-            }
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => tracing::warn!(%error, "cannot read the audit log's entries on the disk"),
-        }
-        Ok(Vec::new())
-    }
-
-    fn entry_for_mirror(&self, mut action: AuditedAction) -> AuditEntry {
+    /// The ticket of the action's copy, or of an equal one in this period.
+    fn copy(&self, mut action: AuditedAction) -> Result<Ticket, ApiError> {
+        self.ledger.check_store()?;
         shorten(&mut action);
+        action.status = OUTCOME_UNKNOWN;
         let unix_milliseconds = unix_milliseconds().into();
-        AuditEntry { unix_milliseconds, node: self.node.clone(), action, count: 1 }
+        let copy = AuditEntry { unix_milliseconds, node: self.node.clone(), action, count: 1 };
+        let fingerprint = Fingerprint::of(&copy);
+        let copies = &mut self.current.lock().unwrap().copies;
+        Ok(*copies.entry(fingerprint).or_insert_with(|| self.ledger.add_audit_entry(&copy)))
     }
 
     fn entry(&self, action: AuditedAction, waiting: &Waiting) -> AuditEntry {
@@ -326,28 +224,12 @@ impl AuditLog {
     }
 }
 
-impl Round {
-    fn new() -> Round {
-        Round { id: RoundId::random(), entries: HashMap::new() }
+impl Fingerprint {
+    /// The query's ID is left out, since a submission learns it only with its response.
+    pub(crate) fn of(entry: &AuditEntry) -> Fingerprint {
+        let AuditedAction { token, request, recording, detail, .. } = &entry.action;
+        Fingerprint(blake3::hash(&to_json(&(&entry.node, token, request, recording, detail))))
     }
-}
-
-/// A line of the spool. `json` is that of an [`AuditEntry`], or empty for one more request like entry `number`.
-fn spooled(number: usize, json: &[u8]) -> Vec<u8> {
-    [format!("{number} ").as_bytes(), json].concat()
-}
-
-fn spooled_entries(text: &[u8]) -> Vec<AuditEntry> {
-    let mut entries = BTreeMap::<usize, AuditEntry>::new();
-    for (number, json) in sound_lines(text).filter_map(|line| line.split_once(' ')) {
-        let Ok(number) = number.parse() else { continue };
-        if let Ok(entry) = serde_json::from_str(json) {
-            entries.insert(number, entry);
-        } else if let Some(entry) = entries.get_mut(&number) {
-            entry.count = entry.count.saturating_add(1);
-        }
-    }
-    entries.into_values().collect()
 }
 
 /// The same for all of a token's requests for one route and one recording.

@@ -295,7 +295,7 @@ async fn identify(
     Ok(token)
 }
 
-fn is_revocation(request: &Request) -> bool {
+pub(super) fn is_revocation(request: &Request) -> bool {
     request.method() == Method::DELETE
         && matches!(pattern_of(request), "/v1/session" | "/v1/tokens/{id}")
 }

@@ -1,6 +1,7 @@
 //! Writing requests into the audit log, and the route that reads it.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Request, State};
@@ -9,10 +10,11 @@ use axum::response::{IntoResponse, Response};
 use contrail_api::{ApiError, AuditFilter, AuditPage, AuditedAction, Token};
 use contrail_catalog::UploadId;
 use contrail_recording::RecordingId;
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::Routes;
-use super::admission::pattern_of;
+use super::admission::{is_revocation, pattern_of};
 use super::extract::{Administrator, Caller, Parameters};
 use crate::Node;
 use crate::access::{RecordingRight, Subject};
@@ -26,10 +28,11 @@ const UNAUDITED_PATHS: [&str; 3] = ["/metrics", "/v1/cluster", "/v1/cluster/load
 pub(super) const READERS_PATTERN: &str = "/v1/recordings/{id}/readers";
 /// These routes show nothing of any recording, so they are served even if their entries cannot be made safe.
 const UPLOAD_PATTERNS_PREFIX: &str = "/v1/uploads";
-/// All of a token's chunks share one entry in etcd, so a recorder does not wait for a commit on each.
+/// All of a token's chunks share one copy in the ledger, so a recorder does not wait for a write on each.
 const CHUNK_ROUTE_PART: &str = "/chunks/";
-/// Stands for any request that reads several recordings, once a node has too many entries to tell apart.
-const FLOW_ROUTE: &str = "GET /v1/queries/{id}/flow";
+/// Whoever revokes tokens needs these first, and must not depend on the store. They show nothing of any recording.
+const REVOKERS_ROUTES: [&str; 2] = ["GET /v1/session", "GET /v1/tokens"];
+const REVOKERS_PATIENCE: Duration = Duration::from_secs(1);
 const USUAL_METHODS: [Method; 5] =
     [Method::GET, Method::POST, Method::PUT, Method::PATCH, Method::DELETE];
 /// Stands where the client went away before its response, as in the logs of nginx.
@@ -54,6 +57,7 @@ pub(super) struct PendingEntry<'a> {
     /// The method and the route's pattern.
     route: String,
     is_upload: bool,
+    is_revocation: bool,
 }
 
 /// A request of a user whose entries have passed their part of the store. Its entry has no text that
@@ -89,7 +93,7 @@ impl AuditNote {
         };
         let memory = service.quotas().audit_entries.try_take(&action.user, ENTRY_BYTES_MAX)?;
         log.record(action.clone(), Some(memory));
-        log.secure(action, FLOW_ROUTE).await
+        log.secure(action).await
     }
 
     /// The one that the request has named.
@@ -97,7 +101,7 @@ impl AuditNote {
         self.action.lock().unwrap().recording.as_ref()?.parse().ok()
     }
 
-    /// Add any `detail` first: from here on, the entry goes to etcd with the node's next commit.
+    /// Add any `detail` first: from here on, the entry goes to the store with the node's next round.
     pub(super) async fn name(
         &self,
         service: &dyn Service,
@@ -127,9 +131,13 @@ impl<'a> PendingEntry<'a> {
         let log = service.audit_log().filter(|_| !UNAUDITED_PATHS.contains(&request.uri().path()));
         let memory =
             log.map(|_| service.quotas().audit_entries.try_take(&token.user, ENTRY_BYTES_MAX));
-        // An administrator must be able to mend the store that the log is waiting for.
-        let memory =
-            if token.administrator { memory.and_then(Result::ok) } else { memory.transpose()? };
+        // An administrator must be able to mend the store that the log is waiting for, and anybody to sign out.
+        let is_revocation = is_revocation(request);
+        let memory = if token.administrator || is_revocation {
+            memory.and_then(Result::ok)
+        } else {
+            memory.transpose()?
+        };
         let target = request.uri().path_and_query().map_or("", |target| target.as_str());
         let action = AuditedAction {
             user: token.user.clone(),
@@ -141,16 +149,29 @@ impl<'a> PendingEntry<'a> {
         let budget = log.filter(|_| !token.administrator).map(|log| log.check_budget(&token.user));
         let over_budget = budget.and_then(Result::err);
         let excess = over_budget.is_some().then(|| Excess::of(request));
+        if let Some(log) = log.filter(|_| is_revocation && excess.is_none()) {
+            log.secure_soon(action.clone());
+        }
         let note = AuditNote { action: Arc::new(action.into()), over_budget };
         let is_upload = pattern_of(request).starts_with(UPLOAD_PATTERNS_PREFIX);
         let route = route_of(request);
-        Ok(PendingEntry { note, service, log, right, memory, excess, route, is_upload })
+        Ok(PendingEntry {
+            note,
+            service,
+            log,
+            right,
+            memory,
+            excess,
+            route,
+            is_upload,
+            is_revocation,
+        })
     }
 
-    /// Begins the entry's commit too, which then runs beside the handler.
+    /// Begins to store the entry too, which then runs beside the handler.
     pub(super) async fn name(&self, subject: Subject) -> Result<(), ApiError> {
         self.note.name(self.service, subject).await?;
-        self.log.inspect(|log| log.commit_announced());
+        self.log.inspect(|log| log.store_announced());
         Ok(())
     }
 
@@ -169,18 +190,24 @@ impl<'a> PendingEntry<'a> {
             memory => log.record(action.clone(), memory),
         }
         let status = response.status();
+        if self.is_revocation || status == StatusCode::UNAUTHORIZED {
+            log.secure_soon(action);
+            return response;
+        }
         if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
-            log.secure_soon(action, &self.route).await;
+            log.secure_soon(by_route(action, &self.route));
+            return response;
+        }
+        if REVOKERS_ROUTES.contains(&&*self.route) {
+            _ = timeout(REVOKERS_PATIENCE, log.secure(action)).await;
             return response;
         }
         let is_chunk = self.is_upload && self.route.contains(CHUNK_ROUTE_PART);
         let action = if is_chunk { by_route(action, &self.route) } else { action };
-        let outcome = tokio::select! {
-            biased;
-            outcome = log.secure(action, &self.route) => outcome,
-            error = self.service.until_etcd_is_lost() => Err(error),
-        };
-        outcome.err().filter(|_| is_read).map_or(response, ApiError::into_response)
+        // A deletion shows nothing, and may be what a store that takes no writes needs.
+        let must_be_stored = is_read && !self.route.starts_with("DELETE");
+        let failure = log.secure(action).await.err().filter(|_| must_be_stored);
+        failure.map_or(response, ApiError::into_response)
     }
 
     /// An error can tell a reader of a recording too, as that it has no such event or variable.
@@ -256,7 +283,9 @@ async fn read_audit_log(
 ) -> Result<Json<AuditPage>, ApiError> {
     // Not for later pages, or each would find the entry of the one before.
     if filter.after.is_none() {
-        _ = node.audit.recover(&node.roster).await;
+        let keeper = node.ledger_keeper();
+        _ = keeper.merge_own_rounds().await;
+        _ = keeper.recover_rounds(&node.roster).await;
     }
     let mut if_unclaimed = Ok(());
     if let Some(wanted) = &mut filter.recording {

@@ -57,6 +57,7 @@ async fn sign_on(
     let sessions = sessions(&node)?;
     // Before the code is used up.
     node.check_etcd(EtcdCheck::Recent).await?;
+    node.ledger.check_store()?;
     let secret = super::tokens::repeatable_secret(&headers, &grant)?;
     let issued = match sessions.sign_on(grant, secret, connection.source).await? {
         SignOnOutcome::Issued(issued) => issued,
@@ -75,7 +76,7 @@ async fn sign_on(
         action.clone(),
         node.quotas.audit_entries.try_take(&token.user, ENTRY_BYTES_MAX).ok(),
     );
-    node.audit.secure(action, ROUTE).await?;
+    node.audit.secure(action).await?;
     Ok(Json(SignOnOutcome::Issued(issued)))
 }
 

@@ -1,11 +1,13 @@
 //! What the ledger holds, and how it is written as text.
 
+use contrail_api::AuditEntry;
 use serde::{Deserialize, Serialize};
 
 use crate::queries::{DivisionEntry, JobEntry};
-use crate::spool::{line_of, sound_lines};
 use crate::stored::encode;
 use crate::tokens::{Demotion, TokenEntry};
+
+const CHECKSUM_DIGITS: usize = 8;
 
 /// One fact about a *subject*, which is a key in etcd.
 #[derive(Serialize, Deserialize)]
@@ -51,9 +53,15 @@ pub(crate) enum Stage {
     Tombstone,
 }
 
+/// A line that only a round has.
+#[derive(Serialize, Deserialize)]
+struct AuditLine<T> {
+    audit: T,
+}
+
 impl Entry {
-    /// Leaves out the lines that are damaged.
-    pub(super) fn all_in(text: &[u8]) -> Vec<Entry> {
+    /// Leaves out audit entries, and the lines that are damaged.
+    pub(crate) fn all_in(text: &[u8]) -> Vec<Entry> {
         sound_lines(text).flat_map(serde_json::from_str).collect()
     }
 
@@ -83,4 +91,28 @@ impl Stage {
     pub(super) fn slot(self) -> Stage {
         if self == Stage::Running { Stage::Settled } else { self }
     }
+}
+
+pub(super) fn audit_line(audit: &AuditEntry) -> Vec<u8> {
+    line_of(&encode(&AuditLine { audit }))
+}
+
+pub(super) fn audit_entries_in(text: &[u8]) -> impl Iterator<Item = AuditEntry> {
+    sound_lines(text).flat_map(serde_json::from_str).map(|line: AuditLine<_>| line.audit)
+}
+
+/// The bodies of the lines that are not damaged.
+pub(crate) fn sound_lines(text: &[u8]) -> impl Iterator<Item = &str> {
+    text.split(|&byte| byte == b'\n').filter_map(|line| {
+        let (sum, body) = str::from_utf8(line).ok()?.split_at_checked(CHECKSUM_DIGITS)?;
+        (checksum(body.as_bytes()) == sum).then_some(body)
+    })
+}
+
+fn line_of(body: &[u8]) -> Vec<u8> {
+    [b"\n", checksum(body).as_bytes(), body].concat()
+}
+
+fn checksum(body: &[u8]) -> String {
+    blake3::hash(body).to_hex()[..CHECKSUM_DIGITS].into()
 }

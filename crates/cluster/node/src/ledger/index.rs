@@ -5,18 +5,21 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use contrail_api::ApiError;
 use futures::{StreamExt, stream};
 
-use super::entry::{Entry, Stage, Summary};
+use super::entry::{Entry, Stage, Summary, sound_lines};
 use super::objects::{Name, Objects};
 use crate::queries::unix_milliseconds;
-use crate::spool::sound_lines;
 
 pub(super) const READS_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Index {
     pub(super) objects: BTreeMap<Name, Vec<Line>>,
-    /// The store failed on some object that it lists, so that object's entries are missing here.
-    pub(super) has_gaps: bool,
+    /// On how many of the listed objects the store has failed. Their entries are missing here.
+    pub(super) gaps: usize,
+    /// The rounds of the latest listing that were not read.
+    pub(super) unread_rounds: Vec<Name>,
+    /// Only for the first listing, since a busy cluster's rounds come and go faster than they can be read.
+    reads_rounds: bool,
 }
 
 pub(super) struct Line {
@@ -32,16 +35,25 @@ pub(super) struct Place<'a> {
 }
 
 impl Index {
+    /// It will have every entry that was stored before its first refresh.
+    pub(super) fn with_rounds() -> Index {
+        Index { reads_rounds: true, ..Index::default() }
+    }
+
     /// Reads the objects that are new, and forgets those that have gone.
     pub(super) async fn refresh(&mut self, store: &Objects) -> Result<(), ApiError> {
         loop {
             let listed = store.list().await?;
             self.objects.retain(|name, _| listed.binary_search(name).is_ok());
             let new = listed.into_iter().filter(|name| !self.objects.contains_key(name));
+            let reads_rounds = std::mem::take(&mut self.reads_rounds);
+            let (new, unread_rounds): (Vec<_>, _) =
+                new.partition(|name| reads_rounds || name.process().is_none());
+            self.unread_rounds = unread_rounds;
             let read = async |name| (store.get(&name).await, name);
-            let mut reads = stream::iter(Vec::from_iter(new)).map(read).buffered(READS_AT_ONCE);
+            let mut reads = stream::iter(new).map(read).buffered(READS_AT_ONCE);
             let mut has_moved = false;
-            self.has_gaps = false;
+            self.gaps = 0;
             while let Some((text, name)) = reads.next().await {
                 match text {
                     Ok(text) => {
@@ -51,7 +63,7 @@ impl Index {
                     // One object must not keep all others from etcd. The next refresh tries it again.
                     Err(error) => {
                         tracing::warn!(%error, %name, "cannot read an object of the ledger yet");
-                        self.has_gaps = true;
+                        self.gaps += 1;
                     }
                 }
             }

@@ -18,23 +18,27 @@ use tokio::time::{Instant, sleep};
 use super::compaction::compact;
 use super::index::{Index, fetch};
 use super::objects::Name;
-use super::{Entry, Ledger, Round, Summary, shares};
+use super::{Entry, Ledger, Summary, shares};
+use crate::audit::AuditLog;
 use crate::queries::{lost_jobs, restore_jobs};
 use crate::stored::unavailable;
 use crate::tokens::Tokens;
 
-const STORING_INTERVAL: Duration = Duration::from_secs(2);
+/// An audit entry may wait for a write beside this, and must be in the audit log within five seconds.
+const MERGE_INTERVAL: Duration = Duration::from_secs(4);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const LISTING_INTERVAL: Duration = Duration::from_secs(4);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(15);
 const FULL_COMPARISON_INTERVAL: Duration = Duration::from_secs(600);
-const ROUNDS_AT_ONCE: usize = 8;
+/// A rebuild goes on without so many objects, which are entered later. If more fail, it waits for the store.
+const UNREADABLE_OBJECTS_MAX: usize = 2;
 /// Bounds the memory that entering takes.
 const BATCH_BYTES: usize = 8 << 20;
 const DIVISIONS_AT_ONCE: usize = 100;
 
 pub(crate) struct Keeper {
     pub(crate) ledger: Arc<Ledger>,
+    pub(crate) audit: Arc<AuditLog>,
     pub(crate) catalog: Catalog,
     pub(crate) etcd: Etcd,
     pub(crate) tokens: Arc<Tokens>,
@@ -53,8 +57,8 @@ pub(crate) struct Survey {
 
 impl Keeper {
     /// Never returns.
-    pub(crate) async fn run(&self, roster: &Roster) {
-        tokio::join!(self.keep_storing(), self.keep_entering_own(), self.keep_house(roster));
+    pub(crate) async fn run(self, roster: Arc<Roster>) {
+        tokio::join!(self.keep_merging(), self.keep_house(&roster));
     }
 
     /// Gives etcd every entry of the store that it lacks.
@@ -62,14 +66,22 @@ impl Keeper {
         if !self.open_unless_emptied().await? {
             return Ok(());
         }
-        let mut survey = Survey { keeps_order: true, ..Survey::default() };
+        let mut survey =
+            Survey { index: Index::with_rounds(), keeps_order: true, ..Survey::default() };
         survey.index.refresh(&self.ledger.objects).await?;
+        if survey.index.gaps > UNREADABLE_OBJECTS_MAX {
+            return Err(unavailable("the store fails on several objects of the ledger"));
+        }
         self.compare(&mut survey).await
     }
 
     /// Compares the entries that are new to `survey` with etcd.
     pub(crate) async fn check_new_entries(&self, survey: &mut Survey) -> Result<(), ApiError> {
-        self.catalog.check_etcd().await.map_err(unavailable)?;
+        let standing = self.catalog.check_etcd().await;
+        if let Err(contrail_catalog::Error::Rebuilding(_)) = standing {
+            survey.compared.clear();
+        }
+        standing.map_err(unavailable)?;
         survey.index.refresh(&self.ledger.objects).await?;
         if !survey.next_batches().is_empty() {
             self.catalog.leave_mark().await.map_err(unavailable)?;
@@ -88,72 +100,22 @@ impl Keeper {
         shares::note_count(&self.etcd, &live).await.and(outcome)
     }
 
-    /// Stores all that has been added before the call.
-    pub(crate) async fn store_waiting(&self) -> Result<(), ApiError> {
+    async fn keep_merging(&self) {
         loop {
-            let was_behind = self.ledger.is_behind();
-            let rounds = self.ledger.next_rounds(ROUNDS_AT_ONCE);
-            try_join_all(rounds.iter().map(|round| self.store(round))).await?;
-            if !was_behind {
-                return Ok(());
+            let next = sleep(MERGE_INTERVAL);
+            match self.merge_own_rounds().await {
+                Ok(true) => _ = self.refresh_shares().await,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot merge this node's rounds of the ledger yet")
+                }
             }
+            next.await;
         }
     }
 
-    async fn keep_storing(&self) {
-        loop {
-            sleep(STORING_INTERVAL).await;
-            if let Err(error) = self.store_waiting().await {
-                tracing::warn!(%error, "cannot store the ledger yet");
-                self.ledger.sync_newest();
-            }
-        }
-    }
-
-    /// Whenever etcd may have gone back, it gets the rounds that the store does not have yet.
-    async fn keep_entering_own(&self) {
-        let mut is_due = true;
-        loop {
-            let rounds = self.ledger.all_rounds();
-            if is_due || !rounds.is_empty() && self.catalog.check_etcd().await.is_err() {
-                is_due = self.enter_own(&rounds).await.is_err();
-            }
-            sleep(LOOK_INTERVAL).await;
-        }
-    }
-
-    async fn store(&self, round: &Round) -> Result<(), ApiError> {
-        let text = match self.ledger.text_of(round).await {
-            Ok(text) => text,
-            Err(error) => {
-                tracing::warn!(%error, "a round of the ledger waits for this node's next start");
-                self.ledger.pass_over(round.id);
-                return Ok(());
-            }
-        };
-        let store_bytes = self.catalog.space().await.map_or(u64::MAX, |space| space.capacity_bytes);
-        let entries =
-            self.ledger.shares.admit(&self.etcd, store_bytes, Entry::all_in(&text)).await?;
-        if !entries.is_empty() {
-            let name = Name::numbered(round.id.0);
-            self.catalog.leave_mark().await.map_err(unavailable)?;
-            let text = Vec::from_iter(entries.iter().flat_map(Entry::line));
-            self.ledger.objects.put(&name, text.into()).await?;
-            self.ledger.shares.add(&entries);
-        }
-        self.ledger.remove(round.id);
-        Ok(())
-    }
-
-    async fn enter_own(&self, rounds: &[Round]) -> Result<(), ApiError> {
-        for round in rounds {
-            if let Ok(text) = self.ledger.text_of(round).await
-                && self.is_open().await?
-            {
-                self.enter(Entry::all_in(&text)).await?;
-            }
-        }
-        Ok(())
+    pub(crate) async fn refresh_shares(&self) -> Result<(), ApiError> {
+        self.ledger.shares.refresh(&self.etcd, &self.catalog).await
     }
 
     /// Only the first node does this.
@@ -176,6 +138,8 @@ impl Keeper {
                 }
                 if is_due(&mut list_at, LISTING_INTERVAL) {
                     self.check_new_entries(&mut survey).await?;
+                    self.recover_among(std::mem::take(&mut survey.index.unread_rounds), roster)
+                        .await?;
                 } else if is_due(&mut compact_at, COMPACTION_INTERVAL) {
                     self.compact(&mut survey).await?;
                 }

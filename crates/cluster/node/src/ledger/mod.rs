@@ -1,8 +1,8 @@
-//! The ledger: a copy in the store of the queries, links and tokens that etcd holds, so that
-//! they outlast an etcd whose every disk goes back.
+//! The ledger: the store's record of queries, links and tokens, from which etcd can be rebuilt.
 //!
-//! No reply may wait for the store. So once etcd has a change, and before it is acknowledged, its
-//! [`Entry`] goes to the node's disk. Within seconds the [`Keeper`] moves it to the store.
+//! A node first commits a change to etcd, then puts an [`Entry`] for it in the store, and only then tells anybody.
+//! It has one put under way, and the next *round* takes all that came meanwhile, audit entries too. Every few
+//! seconds it merges its rounds into one object, and the [`Keeper`] of the first node merges those in turn.
 //!
 //! Entering an entry in etcd again is always harmless: it does nothing if etcd knows as much or more. So no
 //! entry needs to be entered exactly once. An entry leaves the ledger only when a later one replaces it, or
@@ -14,91 +14,152 @@ mod gate;
 mod index;
 mod keeper;
 mod objects;
+mod rounds;
 mod shares;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
-use std::io;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use contrail_api::ApiError;
-use moka::sync::Cache;
+use contrail_api::{ApiError, AuditEntry};
+use contrail_peers::PeerId;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use object_store::ObjectStore;
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use self::entry::{Entry, Stage, Summary};
+pub(crate) use self::entry::{Entry, Stage, Summary, sound_lines};
 pub(crate) use self::gate::is_open;
 pub(crate) use self::keeper::Keeper;
 #[cfg(test)]
 pub(crate) use self::keeper::Survey;
 use self::objects::{Name, Objects};
+use self::rounds::StoredRound;
 use self::shares::Shares;
-use crate::access::REMEMBERED_MAX;
 use crate::queries::unix_milliseconds;
-use crate::spool::{RoundId, Spool, line_of};
-use crate::stored::encode;
+use crate::stored::unavailable;
 
-/// A round is one object.
-const ROUND_BYTES: usize = 256 << 10;
-/// These reach the store even if the disk fails. Further ones wait on the disk alone.
-const ROUNDS_IN_MEMORY_MAX: usize = 16;
-/// Beyond this the oldest round is given up, since so many later queries have expired its own.
-const WAITING_ROUNDS_MAX: usize = 4096;
-/// A round's ID is its Unix time in milliseconds, followed by these.
-const RANDOM_BITS: u32 = 20;
-const DISK_PATIENCE: Duration = Duration::from_secs(30);
+/// Further entries go in another round.
+const ROUND_BYTES: usize = 1 << 20;
+/// A put takes about 15 ms. One that takes this long probably waits for a storage machine that has just
+/// failed, so it is repeated under another name, which other machines may hold. Each repeat waits twice as long.
+const REPEAT_AFTER: Duration = Duration::from_millis(200);
+const PUTS_AT_ONCE_MAX: usize = 5;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long a request waits for a store that answers other calls, but does not take the round.
+const STORE_PATIENCE: Duration = Duration::from_secs(8);
 
-/// This node's entries, on their way to the store.
+/// This node's way into the ledger.
 pub(crate) struct Ledger {
     objects: Objects,
-    spool: Spool,
-    rounds: Mutex<Rounds>,
+    process: PeerId,
+    queue: Mutex<Queue>,
+    progress: watch::Sender<Progress>,
     shares: Shares,
-    /// The hashes of the entries that repeated requests have added.
-    repeats: Cache<blake3::Hash, ()>,
+}
+
+/// The number of the round that holds an entry. Rounds are stored in the order of their numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Round>,
+    newest: Ticket,
+    /// Later rounds hold only audit entries that nobody waits for yet.
+    due: Ticket,
+    /// When the put that is under way began.
+    writing_since: Option<Instant>,
+    /// The rounds that are in the store and not merged yet, the oldest first.
+    stored: Vec<StoredRound>,
 }
 
 #[derive(Default)]
-struct Rounds {
-    open: Option<(RoundId, Vec<u8>)>,
-    /// The oldest first.
-    closed: VecDeque<Round>,
+struct Round {
+    ticket: Ticket,
+    entry_lines: Vec<u8>,
+    audit_lines: Vec<u8>,
 }
 
-#[derive(Clone)]
-struct Round {
-    id: RoundId,
-    /// `None` if only the disk has it.
-    text: Option<Bytes>,
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    stored: Ticket,
+    is_store_away: bool,
 }
 
 impl Ledger {
-    pub(crate) fn open(store: Arc<dyn ObjectStore>, folder: PathBuf) -> Ledger {
-        let (spool, mut inherited) = Spool::open(folder);
-        inherited.sort();
-        let closed = inherited.into_iter().map(|id| Round { id, text: None }).collect();
-        Ledger {
-            objects: Objects(store),
-            spool,
-            rounds: Mutex::new(Rounds { open: None, closed }),
-            shares: Shares::default(),
-            repeats: Cache::new(REMEMBERED_MAX),
+    pub(crate) fn new(store: Arc<dyn ObjectStore>, process: PeerId) -> Arc<Ledger> {
+        let (queue, progress, shares) = Default::default();
+        Arc::new(Ledger { objects: Objects(store), process, queue, progress, shares })
+    }
+
+    /// Returns once the store has the entry. After an error the node goes on trying, as for [`Ledger::add`].
+    pub(crate) async fn store(self: &Arc<Self>, entry: &Entry) -> Result<(), ApiError> {
+        self.until_stored(self.add(entry)).await
+    }
+
+    /// Begins to store the entry, and keeps trying for as long as this process lives.
+    pub(crate) fn add(self: &Arc<Self>, entry: &Entry) -> Ticket {
+        let line = entry.line();
+        let ticket = self.append(|round| round.entry_lines.extend(line));
+        self.make_due(ticket);
+        ticket
+    }
+
+    /// Like [`Ledger::add`], for an entry that takes room of its payer's share.
+    pub(crate) fn add_and_charge(self: &Arc<Self>, entry: &Entry) -> Ticket {
+        self.shares.charge(entry);
+        self.add(entry)
+    }
+
+    /// The entry goes with the next round that something else begins.
+    pub(crate) fn add_audit_entry(&self, entry: &AuditEntry) -> Ticket {
+        let line = entry::audit_line(entry);
+        self.append(|round| round.audit_lines.extend(line))
+    }
+
+    /// Begins to store all that has been added.
+    pub(crate) fn flush(self: &Arc<Self>) -> Ticket {
+        let newest = self.queue.lock().unwrap().newest;
+        self.make_due(newest);
+        newest
+    }
+
+    /// Fails as soon as the store is known to be away.
+    pub(crate) async fn until_stored(self: &Arc<Self>, ticket: Ticket) -> Result<(), ApiError> {
+        self.make_due(ticket);
+        let mut progress = self.progress.subscribe();
+        let wait = progress.wait_for(|now| now.stored >= ticket || now.is_store_away);
+        match timeout(STORE_PATIENCE, wait).await {
+            Ok(Ok(now)) if now.stored >= ticket => Ok(()),
+            Ok(_) => Err(store_is_away()),
+            Err(_) => Err(store_takes_no_writes()),
         }
     }
 
-    /// Returns once the entry would outlive this process.
-    pub(crate) async fn add(&self, entry: Entry) {
-        self.append(&encode(&entry));
-        self.spool.confirm().await;
+    /// Call it before a change that can be refused, so that entries do not pile up while the store is away.
+    pub(crate) fn check_store(&self) -> Result<(), ApiError> {
+        let writing_since = self.queue.lock().unwrap().writing_since;
+        if self.progress.borrow().is_store_away {
+            Err(store_is_away())
+        } else if writing_since.is_some_and(|since| since.elapsed() > STORE_PATIENCE) {
+            Err(store_takes_no_writes())
+        } else {
+            Ok(())
+        }
     }
 
-    /// For a repeated request, since the first may have ended between its commit and its entry.
-    pub(crate) async fn add_once(&self, entry: Entry) {
-        if self.repeats.entry(blake3::hash(&encode(&entry))).or_default().is_fresh() {
-            self.add(entry).await;
-        }
+    /// An error if the user's entries have filled their share of the store.
+    pub(crate) fn check_share(&self, user: &str) -> Result<(), ApiError> {
+        self.shares.check(user)
+    }
+
+    pub(crate) fn set_store_is_away(&self, is_away: bool) {
+        self.progress.send_modify(|progress| progress.is_store_away = is_away);
     }
 
     /// Makes all entries of these subjects void. Call it before they are removed from etcd, or they come back.
@@ -109,70 +170,73 @@ impl Ledger {
         if text.is_empty() { Ok(()) } else { self.objects.put(&Name::new(), text.into()).await }
     }
 
-    fn append(&self, json: &[u8]) {
-        let rounds = &mut *self.rounds.lock().unwrap();
-        // By their times, so that queries come back in about the order in which they are to expire.
-        let new_id = || {
-            RoundId(unix_milliseconds() << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS))
+    fn append(&self, extend: impl FnOnce(&mut Round)) -> Ticket {
+        let Queue { waiting, newest, .. } = &mut *self.queue.lock().unwrap();
+        let is_full = |last: &Round| last.entry_lines.len() + last.audit_lines.len() >= ROUND_BYTES;
+        if waiting.back().is_none_or(is_full) {
+            newest.0 += 1;
+            waiting.push_back(Round { ticket: *newest, ..Round::default() });
+        }
+        extend(waiting.back_mut().expect("there is one with room"));
+        *newest
+    }
+
+    fn make_due(self: &Arc<Self>, ticket: Ticket) {
+        let mut queue = self.queue.lock().unwrap();
+        queue.due = queue.due.max(ticket);
+        if queue.writing_since.is_none()
+            && let Some(round) = queue.take_due()
+        {
+            tokio::spawn(self.clone().write_rounds(round));
+        }
+    }
+
+    async fn write_rounds(self: Arc<Self>, first: Round) {
+        let mut next = Some(first);
+        while let Some(Round { ticket, entry_lines, audit_lines }) = next {
+            let names = self.put_round([&entry_lines[..], &audit_lines].concat().into()).await;
+            let mut queue = self.queue.lock().unwrap();
+            queue.stored.push(StoredRound { names, entry_lines: entry_lines.into() });
+            self.progress.send_modify(|progress| progress.stored = ticket);
+            next = queue.take_due();
+        }
+    }
+
+    /// Returns once some put has succeeded, with the name of each that may have.
+    async fn put_round(&self, text: Bytes) -> Vec<Name> {
+        let put_until_done = async |name: Name| {
+            while let Err(error) = self.objects.put(&name, text.clone()).await {
+                tracing::warn!(%error, "cannot store a round of the ledger yet");
+                sleep(RETRY_PAUSE).await;
+            }
         };
-        let (id, text) = rounds.open.get_or_insert_with(|| (new_id(), Vec::new()));
-        self.spool.append(*id, json);
-        text.extend(line_of(json));
-        if text.len() >= ROUND_BYTES {
-            self.close(rounds);
+        let (mut names, mut puts) = (Vec::new(), FuturesUnordered::new());
+        for repeats in 0..PUTS_AT_ONCE_MAX {
+            let name = Name::of_round(self.process);
+            names.push(name.clone());
+            puts.push(put_until_done(name));
+            if timeout(REPEAT_AFTER * (1 << repeats), puts.next()).await.is_ok() {
+                return names;
+            }
         }
+        puts.next().await;
+        names
     }
+}
 
-    fn close(&self, Rounds { open, closed }: &mut Rounds) {
-        let Some((id, text)) = open.take() else { return };
-        let in_memory = closed.iter().filter(|round| round.text.is_some()).count();
-        closed
-            .push_back(Round { id, text: (in_memory < ROUNDS_IN_MEMORY_MAX).then(|| text.into()) });
-        let surplus = closed.len().saturating_sub(WAITING_ROUNDS_MAX);
-        closed.drain(..surplus).for_each(|oldest| self.spool.remove(oldest.id));
+impl Queue {
+    /// Whoever gets a round must write it, and then ask again.
+    fn take_due(&mut self) -> Option<Round> {
+        let round = self.waiting.pop_front_if(|round| round.ticket <= self.due);
+        self.writing_since = round.is_some().then(Instant::now);
+        round
     }
+}
 
-    /// The oldest few. The open round goes on filling for as long as others wait.
-    fn next_rounds(&self, count: usize) -> Vec<Round> {
-        let rounds = &mut *self.rounds.lock().unwrap();
-        if rounds.closed.is_empty() {
-            self.close(rounds);
-        }
-        rounds.closed.iter().take(count).cloned().collect()
-    }
+fn store_is_away() -> ApiError {
+    unavailable("this node cannot reach the store")
+}
 
-    fn is_behind(&self) -> bool {
-        !self.rounds.lock().unwrap().closed.is_empty()
-    }
-
-    fn all_rounds(&self) -> Vec<Round> {
-        let Rounds { open, closed } = &*self.rounds.lock().unwrap();
-        let open = open.clone().map(|(id, text)| Round { id, text: Some(text.into()) });
-        closed.iter().cloned().chain(open).collect()
-    }
-
-    async fn text_of(&self, round: &Round) -> io::Result<Bytes> {
-        if let Some(text) = &round.text {
-            return Ok(text.clone());
-        }
-        self.spool.confirm().await;
-        Ok(timeout(DISK_PATIENCE, self.spool.read(round.id)).await??.into())
-    }
-
-    /// Its file stays.
-    fn pass_over(&self, id: RoundId) {
-        self.rounds.lock().unwrap().closed.retain(|round| round.id != id);
-    }
-
-    fn remove(&self, id: RoundId) {
-        self.pass_over(id);
-        self.spool.remove(id);
-    }
-
-    /// For entries that must wait for the store, and so should outlive a loss of power too.
-    fn sync_newest(&self) {
-        let Rounds { open, closed } = &*self.rounds.lock().unwrap();
-        let newest = [closed.back().map(|round| round.id), open.as_ref().map(|(id, _)| *id)];
-        newest.into_iter().flatten().for_each(|id| self.spool.sync(id));
-    }
+fn store_takes_no_writes() -> ApiError {
+    unavailable("the store does not take this node's writes; the node's log says why")
 }

@@ -1,4 +1,5 @@
-//! The ledger's objects in the store: `ledger/NUMBER-RANDOM`. An object never changes.
+//! The ledger's objects in the store: `ledger/NUMBER-RANDOM`, and `ledger/NUMBER-RANDOM.PROCESS` for a round
+//! that is yet to be merged. An object never changes.
 //!
 //! **An entry only ever moves to an object with a later name,** which is written before the earlier one is
 //! deleted. So a listing, which goes in the order of names, misses no entry that is moved meanwhile, and two
@@ -9,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use contrail_api::ApiError;
+use contrail_peers::PeerId;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -70,6 +72,15 @@ impl Name {
         Name::numbered(unix_milliseconds() << MOVE_BITS)
     }
 
+    pub(super) fn of_round(process: PeerId) -> Name {
+        Name(format!("{}.{:016x}", Name::new().0, process.0))
+    }
+
+    /// `None` unless it is a round.
+    pub(super) fn process(&self) -> Option<PeerId> {
+        u64::from_str_radix(self.0.split_once('.')?.1, 16).ok().map(PeerId)
+    }
+
     /// A name just after this one, so that objects stay in about the order in which they expire.
     pub(super) fn successor(&self) -> Name {
         Name::numbered(self.number().expect("a name begins with a number") + 1)
@@ -79,7 +90,7 @@ impl Name {
         self.number() > Some(unix_milliseconds << MOVE_BITS)
     }
 
-    pub(super) fn numbered(number: u64) -> Name {
+    fn numbered(number: u64) -> Name {
         Name(format!("{number:016x}-{:016x}", rand::random::<u64>()))
     }
 

@@ -1,11 +1,13 @@
-//! Each user's share of the store's room for the ledger. Entries beyond it are not stored.
+//! Each user's share of the store's room for the ledger. A user who has filled it can start no further job.
 //!
 //! The first node counts the live entries after each compaction, and each node adds what it has stored since.
+//! A store that does not report its size sets no limit.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use contrail_api::ApiError;
+use contrail_api::{ApiError, ErrorCode};
+use contrail_catalog::Catalog;
 use contrail_etcd::{Etcd, KeyValue, Txn, TxnOp};
 
 use super::Entry;
@@ -19,35 +21,53 @@ const STORE_DIVISOR: u64 = 50;
 
 type BytesByUser = BTreeMap<String, u64>;
 
-/// The revision of the count, and the count with this node's additions.
 #[derive(Default)]
-pub(super) struct Shares(Mutex<(i64, BytesByUser)>);
+pub(super) struct Shares(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    limit_bytes: Option<u64>,
+    /// The revision of the count.
+    revision: i64,
+    /// The count, with this node's additions.
+    used: BytesByUser,
+}
 
 impl Shares {
-    /// Those of `entries` that fit.
-    pub(super) async fn admit(
-        &self,
-        etcd: &Etcd,
-        store_bytes: u64,
-        mut entries: Vec<Entry>,
-    ) -> Result<Vec<Entry>, ApiError> {
-        let count = etcd.get(COUNT_KEY).await.map_err(unavailable)?;
-        let (seen, used) = &mut *self.0.lock().unwrap();
-        let revision = count.as_ref().map_or(0, KeyValue::mod_revision);
-        if revision != *seen {
-            (*seen, *used) = (revision, count.and_then(|it| it.json().ok()).unwrap_or_default());
+    pub(super) fn check(&self, user: &str) -> Result<(), ApiError> {
+        let state = self.0.lock().unwrap();
+        match state.limit_bytes.zip(state.used.get(user)) {
+            Some((limit, &used)) if used >= limit => Err(ApiError::new(
+                ErrorCode::StoreFull,
+                format!(
+                    "the saved queries of {user} have filled their part of the store, which is {} MiB; \
+                     {user} can ask again once some have expired, or an operator has added storage",
+                    limit >> 20
+                ),
+            )),
+            _ => Ok(()),
         }
-        let has_room =
-            |user: &str| used.get(user).is_none_or(|&bytes| bytes < store_bytes / STORE_DIVISOR);
-        entries.retain(|entry| entry.summary().payer.as_deref().is_none_or(has_room));
-        Ok(entries)
     }
 
-    pub(super) fn add(&self, stored: &[Entry]) {
-        let used = &mut self.0.lock().unwrap().1;
-        for (entry, user) in stored.iter().filter_map(|it| Some((it, it.summary().payer?))) {
-            *used.entry(user).or_default() += encode(entry).len() as u64;
+    pub(super) fn charge(&self, entry: &Entry) {
+        if let Some(user) = entry.summary().payer {
+            let bytes = encode(entry).len() as u64;
+            *self.0.lock().unwrap().used.entry(user).or_default() += bytes;
         }
+    }
+
+    /// Takes up the store's size and the latest count.
+    pub(super) async fn refresh(&self, etcd: &Etcd, catalog: &Catalog) -> Result<(), ApiError> {
+        let limit_bytes = catalog.space().await.map(|space| space.capacity_bytes / STORE_DIVISOR);
+        let count = etcd.get(COUNT_KEY).await.map_err(unavailable)?;
+        let (mut state, revision) =
+            (self.0.lock().unwrap(), count.as_ref().map_or(0, KeyValue::mod_revision));
+        state.limit_bytes = limit_bytes;
+        if revision != state.revision {
+            state.revision = revision;
+            state.used = count.and_then(|it| it.json().ok()).unwrap_or_default();
+        }
+        Ok(())
     }
 }
 

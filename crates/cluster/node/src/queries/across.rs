@@ -169,6 +169,7 @@ impl Queries {
             (record.recording(), &saved.asked) == (question.recording, asked)
                 && first_query.is_ok_and(|query| query == record.job.as_query())
         });
+        self.query_store.confirm_records([(id, &record)]).await?;
         if is_same { Ok(Some(record.status(id))) } else { Err(key_conflict(id)) }
     }
 

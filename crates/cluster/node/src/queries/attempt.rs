@@ -1,6 +1,6 @@
 //! One coordinator's attempt at a query or a link, as its readers see it.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::stored::unavailable;
 pub(super) const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A reader that has all of a small answer waits this long for the query to be marked done, which
 /// spares etcd a write. Then it asks for the answer's digest to be committed. With an answer that goes to
-/// the store it asks at once, since one write to etcd is quicker than the store's and then another.
+/// the store it asks at once, since a digest is stored sooner than the answer's parts and then its end.
 const SAVING_GRACE: Duration = Duration::from_millis(25);
 const HASHING_GRACE: Duration = Duration::from_millis(500);
 const DIGEST_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -35,6 +35,8 @@ pub(super) struct Attempt {
     /// Of a flow.
     steps_done: AtomicU32,
     digest_wanted: Notify,
+    /// etcd has its promise or its end, which is on its way to the store.
+    is_awaiting_store: AtomicBool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -44,9 +46,9 @@ pub(super) enum Phase {
     Doubtful,
     /// All rows are there, and are being saved. A long text's SHA-256 may be missing, here and below.
     Complete(AnswerSummary),
-    /// It is still being saved, but etcd holds that the query can end in no other way.
+    /// It is still being saved, but etcd and the store hold that the query can end in no other way.
     DigestCommitted(AnswerSummary),
-    /// etcd says that it has ended.
+    /// etcd and the store say that it has ended.
     Ended(Result<AnswerSummary, ApiError>),
     /// Readers must ask etcd what has become of the query.
     Abandoned,
@@ -74,7 +76,16 @@ impl Attempt {
         let phase = watch::Sender::new(Phase::Running);
         let (monitor, digest_wanted) = (Mutex::default(), Notify::new());
         let (started_at, steps_done) = (Instant::now(), AtomicU32::new(0));
-        Attempt { answer: None, phase, monitor, started_at, steps_done, digest_wanted }
+        let is_awaiting_store = AtomicBool::new(false);
+        Attempt {
+            answer: None,
+            phase,
+            monitor,
+            started_at,
+            steps_done,
+            digest_wanted,
+            is_awaiting_store,
+        }
     }
 
     pub(super) fn attach(&self, monitor: Monitor) {
@@ -98,6 +109,14 @@ impl Attempt {
         self.phase.send_if_modified(|phase| {
             *phase != Phase::Abandoned && std::mem::replace(phase, next) != *phase
         });
+    }
+
+    /// Keeps the readers here meanwhile, since no successor could tell them of the end any sooner.
+    pub(super) async fn awaiting_store<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.is_awaiting_store.store(true, Relaxed);
+        let outcome = wait.await;
+        self.is_awaiting_store.store(false, Relaxed);
+        outcome
     }
 
     /// For an attempt whose `outcome` has been saved as `record`.
@@ -310,7 +329,10 @@ impl Feed {
         };
         match timeout(HEARTBEAT, attempt.phase_that(is_certain)).await {
             Ok(phase) => last_note(phase),
-            Err(_) if digest_wanted_since.elapsed() < DIGEST_COMMIT_TIMEOUT => {
+            Err(_)
+                if digest_wanted_since.elapsed() < DIGEST_COMMIT_TIMEOUT
+                    || attempt.is_awaiting_store.load(Relaxed) =>
+            {
                 Some(Piece::Note(Note::Progress(attempt.progress())))
             }
             // Without word from etcd in this time, the reader had better look for a successor.

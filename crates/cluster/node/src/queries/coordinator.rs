@@ -454,9 +454,17 @@ impl Coordinator {
         let Some(record) = self.record().after(Event::Promise(summary.clone())) else { return };
         *self.record.lock().unwrap() = record.clone();
         self.part_store.promise(catalog.owed_answer_store());
-        if query_store.amend(&self.ownership, &record).await == Ok(true) {
+        if query_store.amend(&self.ownership, &record).await == Ok(true)
+            && self.is_stored(&record).await
+        {
             self.attempt.enter(Phase::DigestCommitted(summary));
         }
+    }
+
+    /// Waits for the store to take a record that etcd has. If it does not in time, the node goes on trying.
+    async fn is_stored(&self, record: &Record) -> bool {
+        let confirm = self.queries.query_store.confirm_records([(self.ownership.id, record)]);
+        self.attempt.awaiting_store(confirm).await.is_ok()
     }
 
     async fn finish(&self, outcome: Outcome, stored: Option<&StoredAnswer>) {
@@ -502,7 +510,11 @@ impl Coordinator {
             }
         }
         self.queries.note_ending(&ownership.record, &record, &outcome, &progress);
-        self.attempt.end(&record, outcome);
+        match self.is_stored(&record).await {
+            true => self.attempt.end(&record, outcome),
+            // Its readers look in etcd, and hear of the end once the store has it.
+            false => self.attempt.abandon(),
+        }
         true
     }
 

@@ -1,9 +1,10 @@
 //! The ledger against a real etcd that goes back, and a store in memory.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use contrail_api::{ErrorCode, NewToken, QueryState};
+use contrail_api::{AuditEntry, AuditFilter, AuditedAction, ErrorCode, NewToken, QueryState};
 use contrail_catalog::Catalog;
 use contrail_engine::QueryId;
 use contrail_etcd::{Compare, CompareOp, KeyValue, LOST_KEY, Lease, Txn, TxnOp};
@@ -20,8 +21,10 @@ use super::query_store::{Ownership, QueryStore, StoredAnswer, idempotency_key};
 use super::record::{Job, Question, Record, new_id};
 use super::sinks::Division;
 use super::state::{Outcome, summary_of_no_rows};
+use crate::audit::AuditLog;
 use crate::ledger::{Keeper, Ledger, Survey};
 use crate::metrics::QueryMetrics;
+use crate::old_spools::OldSpools;
 use crate::sign_on::{Identity, Membership};
 use crate::tokens::Tokens;
 use crate::tokens::tests::{connect, eventually, identity};
@@ -48,11 +51,17 @@ impl Node {
     async fn start(cluster: Arc<TestCluster>, store: Arc<InMemory>) -> Node {
         let (etcd, settings) = (connect(&cluster).await, cluster.node_settings(0).unwrap());
         let catalog = Catalog::new(etcd.clone(), store.clone(), Durability::Vouched);
-        let ledger = Arc::new(Ledger::open(store.clone(), settings.data.join("ledger")));
+        let ledger = Ledger::new(store.clone(), PeerId(rand::random()));
+        let audit = AuditLog::new("alpha".into(), store.clone(), ledger.clone()).into();
         let tokens = Tokens::new(etcd.clone(), catalog.clone(), ledger.clone(), &settings).into();
         let query_store = QueryStore::new(etcd.clone(), QueryMetrics::default().failed);
         let query_store = query_store.with_ledger(ledger.clone());
-        Node { cluster, store, query_store, keeper: Keeper { ledger, catalog, etcd, tokens } }
+        Node {
+            cluster,
+            store,
+            query_store,
+            keeper: Keeper { ledger, audit, catalog, etcd, tokens },
+        }
     }
 
     async fn open(&self) {
@@ -89,6 +98,7 @@ impl Node {
         let (id, me) = (new_id(), Peer { id: PeerId(1), address: "alpha:7401".into() });
         let seen = self.query_store.preconditions(&record).await.unwrap();
         let revision = self.query_store.create(id, &record, (&me, &lease), &seen).await.unwrap();
+        self.query_store.confirm_records([(id, &record)]).await.unwrap();
         Ownership::new(id, record, revision.unwrap(), lease)
     }
 
@@ -117,6 +127,26 @@ impl Node {
         let expired = [self.query_store.read(id).await.unwrap()];
         self.query_store.expire_in_ledger(&expired).await.unwrap();
         self.query_store.forget(&expired).await.unwrap();
+    }
+
+    async fn store_and_merge(&self) {
+        let ledger = &self.keeper.ledger;
+        ledger.until_stored(ledger.flush()).await.unwrap();
+        self.keeper.merge_own_rounds().await.unwrap();
+    }
+
+    /// The request and the count of each entry in the audit log.
+    async fn audited(&self) -> Vec<(String, u32)> {
+        let (mut filter, mut entries) = (AuditFilter::default(), Vec::new());
+        loop {
+            let page = self.keeper.audit.page(&filter, Ok(())).await.unwrap();
+            entries.extend(page.entries.into_iter().map(|it| (it.action.request, it.count)));
+            filter.after = page.next;
+            if filter.after.is_none() {
+                entries.sort();
+                return entries;
+            }
+        }
     }
 
     /// All that the first node does now and then.
@@ -166,7 +196,7 @@ async fn a_rollback_loses_no_key_of_any_job_or_token_though_their_node_is_gone()
     let _running = (node.ask("running").await, link().await);
     let request = NewToken { user: "ann".into(), ..NewToken::default() };
     node.keeper.tokens.issue(request, "root").await.unwrap();
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     let acknowledged = node.contents().await;
 
     node.roll_back(&snapshot).await;
@@ -179,19 +209,79 @@ async fn a_rollback_loses_no_key_of_any_job_or_token_though_their_node_is_gone()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_query_that_never_reached_the_store_comes_back_from_its_nodes_disk() {
-    let killed = Node::of_new_cluster().await;
-    let snapshot = killed.snapshot().await;
-    let id = killed.ask("key").await.id;
-    let folder = killed.cluster.node_settings(0).unwrap().data.join("ledger");
-    let files = || std::fs::read_dir(&folder).into_iter().flatten().flatten();
-    eventually(async || files().any(|file| file.metadata().unwrap().len() > 0)).await;
+async fn what_an_earlier_release_has_left_on_its_disk_and_in_etcd_reaches_the_store_once() {
+    let old = Node::of_new_cluster().await;
+    let snapshot = old.snapshot().await;
+    let id = old.ask("key").await.id;
+    old.roll_back(&snapshot).await;
+    let entry = |node: &str, request: &str, status| {
+        let action = AuditedAction { request: request.into(), status, ..AuditedAction::default() };
+        AuditEntry { unix_milliseconds: 7.into(), node: node.into(), action, count: 1 }
+    };
+    let line = |body: String| format!("\n{:.8}{body}", blake3::hash(body.as_bytes()).to_hex());
+    let spooled = |number, request| {
+        line(format!("{number} {}", serde_json::json!(entry("alpha", request, 200))))
+    };
+    let damaged = spooled(1, "damaged").replace("damaged", "d4maged");
+    let audit_spool =
+        [spooled(0, "twice"), damaged, line("0 ".into()), spooled(2, "on the disk")].concat();
+    for (key, node, request) in
+        [(1, "alpha", "twice"), (2, "alpha", "in etcd"), (3, "lost", "elsewhere")]
+    {
+        let key = format!("/contrail/audit/unstored/{key:016x}/{0:016x}/{0:016x}/{node}", 0);
+        old.write(TxnOp::put(key, crate::stored::encode(&[entry(node, request, 102)]), None)).await;
+    }
 
-    killed.roll_back(&snapshot).await;
-    let node = Node::start(killed.cluster, killed.store).await;
-    node.keeper.store_waiting().await.unwrap();
-    node.keep_house().await;
+    let (node, data) =
+        (Node::start(old.cluster.clone(), Arc::default()).await, tempfile::tempdir().unwrap());
+    let Keeper { ledger, audit, etcd, .. } = &node.keeper;
+    let spools = OldSpools { node: "alpha", data: data.path(), etcd, ledger, audit };
+    // The second time, as if the files could not be deleted.
+    for _ in 0..2 {
+        let files = [("ledger", old.stored().await.concat()), ("audit", audit_spool.clone())].map(
+            |(folder, text)| {
+                let file = data.path().join(folder).join("00000000000000ab.entries");
+                std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+                std::fs::write(&file, text).map(|()| file).unwrap()
+            },
+        );
+        spools.store_ledger_entries().await.unwrap();
+        spools.store_own_audit_entries().await.unwrap();
+        spools.store_copies(None, Default::default()).await.unwrap();
+        assert!(!files.iter().any(|file| file.exists()));
+    }
+    let expected = [("elsewhere", 1), ("in etcd", 1), ("on the disk", 1), ("twice", 2)];
+    assert_eq!(node.audited().await, expected.map(|(request, count)| (request.into(), count)));
+    assert!(etcd.list("/contrail/audit/").await.unwrap().is_empty());
+    node.keeper.catch_up().await.unwrap();
     assert_eq!(node.state(id).await, Ok(QueryState::Running));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_nodes_rounds_are_merged_by_another_which_moves_their_audit_entries_to_the_log() {
+    let lost = Node::of_new_cluster().await;
+    let (snapshot, audit) = (lost.snapshot().await, &lost.keeper.audit);
+    let action =
+        |request: &str| AuditedAction { request: request.into(), ..AuditedAction::default() };
+    audit.announce(action("submission"));
+    let id = lost.ask("key").await.id;
+    // A round may be there under several names.
+    let rounds = async || BTreeSet::from_iter(lost.stored().await);
+    assert!(rounds().await.iter().map(|round| round.contains("submission")).eq([true]));
+    for request in ["submission", "read", "read"] {
+        audit.secure(action(request)).await.unwrap();
+    }
+    assert_eq!(rounds().await.len(), 2);
+
+    let other = Node::start(lost.cluster.clone(), lost.store.clone()).await;
+    let member = crate::introduce(&lost.cluster.node_settings(0).unwrap());
+    let roster = contrail_peers::Roster::new(other.keeper.etcd.clone(), member);
+    other.keeper.recover_rounds(&roster).await.unwrap();
+    assert_eq!(other.audited().await, [("read".into(), 1), ("submission".into(), 1)]);
+    assert!(matches!(&other.stored().await[..], [merged] if !merged.contains("submission")));
+    other.roll_back(&snapshot).await;
+    other.keeper.catch_up().await.unwrap();
+    assert_eq!(other.state(id).await, Ok(QueryState::Running));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -205,9 +295,12 @@ async fn a_token_that_a_revocation_of_its_user_has_missed_comes_back_revoked() {
     let known = issue("leaver", "ann").await;
     let snapshot = node.snapshot().await;
     let (missed, unrelated) = (issue("leaver", "bob").await, issue("script", "cy").await);
+    // Nothing then tells of the rollback.
+    let marks = node.store.list(Some(&"marks".into())).map(|mark| Ok(mark?.location));
+    node.store.delete_stream(marks.boxed()).count().await;
     node.roll_back(&snapshot).await;
     tokens.revoke(&known).await.unwrap();
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     node.keep_house().await;
     let listed = tokens.list().await.unwrap();
     let is_revoked = |id: String| listed.iter().find(|token| token.id == id).unwrap().revoked;
@@ -219,8 +312,8 @@ async fn an_expired_query_stays_gone_and_leaves_the_store() {
     let node = Node::of_new_cluster().await;
     let old = node.answer(&node.ask("old").await).await;
     let new = node.answer(&node.ask("new").await).await;
+    node.store_and_merge().await;
     node.expire(old).await;
-    node.keeper.store_waiting().await.unwrap();
     node.keeper.catch_up().await.unwrap();
     assert_eq!(node.state(old).await, Err(ErrorCode::UnknownQuery));
 
@@ -242,7 +335,7 @@ async fn what_a_damaged_etcd_loses_in_silence_stays_in_the_store_and_comes_back(
     };
     let (valid, revoked) = (issue("ann").await, issue("bob").await);
     eventually(async || !tokens.revoke(&revoked.token.id).await.unwrap().pending).await;
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     for is_rebuild in [false, true] {
         node.keep_house().await;
         for lost in [&valid, &revoked] {
@@ -270,9 +363,9 @@ async fn a_query_that_has_expired_does_not_run_again_though_its_beginning_shared
     let node = Node::of_new_cluster().await;
     let snapshot = node.snapshot().await;
     let (kept, cancelled) = (node.ask("kept").await.id, node.ask("cancelled").await.id);
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     node.cancel(cancelled).await;
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     node.expire(cancelled).await;
     node.keep_house().await;
     node.roll_back(&snapshot).await;
@@ -286,11 +379,11 @@ async fn a_query_that_ends_before_older_ones_come_back_displaces_none_and_expire
     let node = Node::of_new_cluster().await;
     let snapshot = node.snapshot().await;
     let old = node.answer(&node.ask("old").await).await;
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     node.roll_back(&snapshot).await;
     node.write(TxnOp::delete("/contrail/catalog/ledger-open", None)).await;
     node.answer(&node.ask("new").await).await;
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     // As `restore` does at its end.
     node.write(TxnOp::put("/contrail/catalog/ledger-open", "", None)).await;
     node.keeper.catch_up().await.unwrap();
@@ -298,20 +391,32 @@ async fn a_query_that_ends_before_older_ones_come_back_displaces_none_and_expire
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_users_entries_take_only_a_share_of_the_store() {
+async fn a_user_whose_entries_fill_their_share_of_the_store_is_refused_until_they_expire() {
     let node = Node::of_new_cluster().await;
     let report = serde_json::json!(SpaceReport { size_bytes: 500 << 20, used_bytes: 0, copies: 1 });
     node.write(TxnOp::put(format!("{SPACE_REPORTS_PREFIX}test"), report.to_string(), None)).await;
     eventually(async || node.keeper.catalog.space().await.is_some()).await;
-    let (query, stored) =
-        (node.ask("key").await, StoredAnswer { index: vec![0; 1 << 20], packed_bytes: 0 });
-    for _ in 0..20 {
-        node.query_store.add_to_ledger(query.id, &query.record, Some(&stored)).await;
-        node.keeper.store_waiting().await.unwrap();
+    node.keeper.refresh_shares().await.unwrap();
+    let (stored, mut ids) = (StoredAnswer { index: vec![0; 1 << 20], packed_bytes: 0 }, Vec::new());
+    while node.keeper.ledger.check_share("ann").is_ok() {
+        assert!(ids.len() < 20, "nothing is refused");
+        let query = node.ask(&ids.len().to_string()).await;
+        node.query_store.add_to_ledger(query.id, &query.record, Some(&stored));
+        node.store_and_merge().await;
+        ids.push(query.id);
     }
-    let objects: Vec<_> = node.store.list(Some(&"ledger".into())).collect().await;
-    let bytes: u64 = objects.into_iter().map(|object| object.unwrap().size).sum();
+    let bytes = node.stored().await.concat().len();
     assert!((10 << 20..12 << 20).contains(&bytes), "{bytes}");
+
+    let other = Node::start(node.cluster.clone(), node.store.clone()).await;
+    let verdicts = async || {
+        node.keeper.compact(&mut Survey::default()).await.unwrap();
+        other.keeper.refresh_shares().await.unwrap();
+        ["ann", "bob"].map(|user| other.keeper.ledger.check_share(user).map_err(|it| it.code))
+    };
+    assert_eq!(verdicts().await, [Err(ErrorCode::StoreFull), Ok(())]);
+    node.expire(ids[0]).await;
+    assert_eq!(verdicts().await, [Ok(()), Ok(())]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -319,7 +424,7 @@ async fn an_emptied_etcd_gets_the_ledger_only_once_it_awaits_no_backup() {
     let node = Node::of_new_cluster().await;
     let id = node.answer(&node.ask("key").await).await;
     node.roll_back(&[]).await;
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     node.open().await;
     assert_eq!(node.state(id).await, Err(ErrorCode::UnknownQuery));
 
@@ -336,8 +441,7 @@ async fn a_query_outlasts_a_rollback_and_the_loss_of_its_nodes_disk_in_the_same_
     destroyed.roll_back(&snapshot).await;
     // This is all that another node can do.
     destroyed.keeper.catch_up().await.unwrap();
-    let state = destroyed.state(id).await;
-    contrail_testkit::open_bug("K5", "UnknownQuery", || assert_eq!(state, Ok(QueryState::Running)));
+    assert_eq!(destroyed.state(id).await, Ok(QueryState::Running));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -352,7 +456,7 @@ async fn a_querys_ranges_outlast_a_rollback() {
     let division = crate::stored::encode(&Division(sinks));
     node.write(TxnOp::put(format!("/contrail/divisions/{}", ids[1]), division, None)).await;
     node.query_store.division(ids[1]).await.unwrap().unwrap();
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     node.roll_back(&snapshot).await;
     node.keeper.catch_up().await.unwrap();
     for id in ids {
@@ -377,7 +481,7 @@ async fn a_rollback_gives_no_session_its_groups_back_and_hides_none_from_a_revoc
     let snapshot = node.snapshot().await;
     tokens.set_membership(&eve.token.id, &member(&["staff"])).await.unwrap();
     let fay = sign_on("fay").await;
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
     node.roll_back(&snapshot).await;
     eventually(async || node.keeper.catch_up().await.is_ok()).await;
 
@@ -395,7 +499,8 @@ async fn an_etcd_that_goes_back_to_before_the_ledger_began_gets_its_entries() {
     let mut snapshot = node.snapshot().await;
     snapshot.retain(|entry| !entry.key_str().unwrap().contains("/ledger-"));
     let id = node.answer(&node.ask("done").await).await;
-    node.keeper.store_waiting().await.unwrap();
+    node.store_and_merge().await;
+    node.keep_house().await;
     node.roll_back(&snapshot).await;
     eventually(async || {
         _ = node.keeper.catalog.check_etcd_now().await;

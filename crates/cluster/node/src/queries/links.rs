@@ -127,7 +127,11 @@ impl Queries {
         recording: RecordingId,
         policy: Policy,
     ) -> Result<Option<QueryId>, ApiError> {
-        self.query_store.running_link(recording, policy).await
+        let Some(id) = self.query_store.running_link(recording, policy).await? else {
+            return Ok(None);
+        };
+        self.query_store.confirm_in_ledger(&self.query_store.read(id).await?).await?;
+        Ok(Some(id))
     }
 
     /// Takes the run of a query that has no more use for it. If the query lacked a graph, its user

@@ -107,7 +107,7 @@ pub(crate) use self::status_view::load_of;
 pub(crate) use self::submit::{COORDINATED_MAX, busy};
 pub(crate) use self::work::explain as api_error;
 use crate::access::{Origin, REMEMBERED_MAX};
-use crate::audit::AuditLog;
+use crate::group_commit::GroupCommit;
 use crate::health::Health;
 use crate::ledger::Ledger;
 use crate::metrics::QueryMetrics;
@@ -127,6 +127,7 @@ pub(crate) struct Queries {
     door: Door,
     overflowing_flows: Arc<OverflowingFlows>,
     quick: QuickMemory,
+    quick_commits: GroupCommit,
     saves: Saves,
     key_checks: KeyChecks,
     origins: Cache<QueryId, Origin>,
@@ -149,7 +150,6 @@ pub(crate) struct Queries {
 
 /// The rest of the node, as far as queries need it.
 pub(crate) struct Dependencies {
-    pub(crate) audit: Arc<AuditLog>,
     pub(crate) engine: Engine,
     pub(crate) roster: Arc<Roster>,
     pub(crate) dialer: Dialer,
@@ -178,6 +178,7 @@ impl Queries {
             door: Door::default(),
             overflowing_flows: Arc::default(),
             quick: QuickMemory::new(quick_bytes),
+            quick_commits: GroupCommit::start(etcd.clone()),
             saves: Saves::default(),
             key_checks: KeyChecks::start(etcd.clone()),
             origins: Cache::new(REMEMBERED_MAX),
@@ -200,6 +201,7 @@ impl Queries {
     pub(crate) async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
         let read = async {
             let (snapshot, progress) = self.look(id).await?;
+            self.query_store.confirm_in_ledger(&snapshot).await?;
             let status = snapshot.record.status(id);
             Ok(QueryStatus { progress: status.progress.clone().or(progress), ..status })
         };
@@ -251,7 +253,7 @@ impl Queries {
                 return Err(ApiError::new(ErrorCode::Forbidden, refusal));
             }
             let Some(record) = record.cancelled_by(&token.user, progress) else {
-                self.query_store.confirm_in_ledger(&snapshot).await;
+                self.query_store.confirm_in_ledger(&snapshot).await?;
                 return Ok(record.status(id));
             };
             if self.query_store.overrule(&snapshot, &record).await? {
@@ -259,7 +261,9 @@ impl Queries {
                 // A coordinator elsewhere finds out when it next checks its ownership.
                 self.attempt(id).inspect(|attempt| attempt.abandon());
                 self.note_overruled(id, &record);
-                return Ok(record.status(id));
+                self.query_store.confirm_records([(id, &record)]).await?;
+                self.parts.catalog.leave_mark_soon();
+                // The next turn replies, unless etcd has been rebuilt without the change meanwhile.
             }
         }
         Err(contended())
@@ -275,11 +279,11 @@ impl Queries {
             .as_ref()
             .map(|id| id.parse().map_err(|_| unknown_query(id)))
             .transpose()?;
-        let (records, has_more) = self.query_store.page(after).await?;
+        let (mut records, has_more) = self.query_store.page(after).await?;
         let next = records.last().filter(|_| has_more).map(|(id, _)| id.to_string());
-        let queries = (records.into_iter())
-            .filter(|(_, record)| record.fits(&filter))
-            .map(|(id, record)| (record.origin(), record.status(id)));
+        records.retain(|(_, record)| record.fits(&filter));
+        self.query_store.confirm_records(records.iter().map(|(id, record)| (*id, record))).await?;
+        let queries = records.into_iter().map(|(id, record)| (record.origin(), record.status(id)));
         Ok((queries.collect(), next))
     }
 

@@ -2,10 +2,10 @@
 //!
 //! A narrow read of a linked graph takes about a millisecond, which is far less than owning a saved
 //! query costs. So it runs first. If it soon ends with a small answer, one commit saves it as done,
-//! together with that answer and its audit entry, and the reply has the rows. It never counts as
+//! together with that answer. One put stores it with its audit entry, and the reply has the rows. It never counts as
 //! running, so it takes no lease and none of its user's share, and it stores no trace.
 //!
-//! A node that dies before the commit has acknowledged nothing, and the client asks another.
+//! A node that dies before the put has acknowledged nothing, and the client asks another.
 //! `journal/quick-queries-run-first.md` has the numbers.
 
 use std::sync::Arc;
@@ -113,7 +113,7 @@ impl Queries {
         let bytes = question.query.to_json().len() + stored.as_ref().map_or(0, |it| it.index.len());
         self.quick.bytes_of(&done.user).fetch_add(bytes as u64, Relaxed);
         let revision = self.commit_done(id, &mut done, stored.as_ref()).await?;
-        self.query_store.add_to_ledger(id, &done, stored.as_ref()).await;
+        self.query_store.add_to_ledger(id, &done, stored.as_ref());
 
         self.note_acceptance(&done);
         self.note_ending(running, &done, &outcome, &progress);
@@ -127,12 +127,16 @@ impl Queries {
         Ok(status)
     }
 
-    /// A query's entries. Those of a quick query come from memory for a moment, since it is done for good.
+    /// A query's entries, whose end may be shown since the store has it. Those of a quick query come from memory for a moment, since it is done for good.
     pub(super) async fn snapshot(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
-        match self.quick.just_saved.get(&id) {
-            Some(saved) => Ok(QuerySnapshot::clone(&saved)),
-            None => self.query_store.read(id).await,
+        let snapshot = match self.quick.just_saved.get(&id) {
+            Some(saved) => QuerySnapshot::clone(&saved),
+            None => self.query_store.read(id).await?,
+        };
+        if snapshot.record.state.has_ended() {
+            self.query_store.confirm_in_ledger(&snapshot).await?;
         }
+        Ok(snapshot)
     }
 
     /// Gives `done` the claims that hold its recording at the commit. Returns the commit's revision, if that is known.
@@ -159,7 +163,7 @@ impl Queries {
             };
             done.claims.clone_from(&claims.folders);
             let change = create_done(id, done, stored, &claims);
-            if let Some(revision) = self.parts.audit.commit_with_announced(change).await? {
+            if let Some(revision) = self.quick_commits.commit(change).await? {
                 return Ok(Some(revision));
             }
         }

@@ -22,7 +22,7 @@ impl Queries {
         id: QueryId,
         right: RecordingRight,
     ) -> Result<Division, ApiError> {
-        let snapshot = self.query_store.read(id).await?;
+        let snapshot = self.snapshot(id).await?;
         let (record, state) = (&snapshot.record, &snapshot.record.state);
         let Some(question) = record.job.question() else { return Ok(Division(None)) };
         let has_recording = async || {
@@ -43,7 +43,7 @@ impl Queries {
             Ok(sinks) => sinks.division(),
             Err(failure) if has_recording().await? => return Err(explain(failure)),
             // The query may have ended since it was read.
-            Err(_) => self.division_of_answer(self.query_store.read(id).await?).await?,
+            Err(_) => self.division_of_answer(self.snapshot(id).await?).await?,
         };
         self.query_store.save_division(id, division).await
     }

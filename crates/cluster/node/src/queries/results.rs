@@ -81,7 +81,7 @@ impl Queries {
     ) -> Result<Results, ApiError> {
         // Our own coordinator may not have heard yet of a cancellation that the client has.
         if self.attempt(id).is_some()
-            && let Some(result) = self.query_store.read(id).await?.record.state.result()
+            && let Some(result) = self.snapshot(id).await?.record.state.result()
         {
             result?;
         }

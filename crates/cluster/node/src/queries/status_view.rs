@@ -28,7 +28,7 @@ impl Queries {
     }
 
     async fn epochs_if_known(&self, id: QueryId) -> Result<Option<EpochList>, ApiError> {
-        let snapshot = self.query_store.read(id).await?;
+        let snapshot = self.snapshot(id).await?;
         if !snapshot.record.state.needs_coordinator() {
             return Ok(Some(EpochList::default()));
         }

@@ -1,9 +1,10 @@
 //! From a request to a saved job. A query passes the [door](super::door), is planned, and is
 //! answered at once if it is [quick](super::quick). Any other job needs room in its user's
 //! [share](super::shares) and the scheduler's verdict, and is then saved with this node as its coordinator.
+//! The reply waits until the store has the job too.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, JobKind, QueryStatus, Token};
 use contrail_catalog::UploadId;
@@ -28,6 +29,9 @@ pub(crate) const COORDINATED_MAX: usize = 192;
 const REFUSES_FROM_COORDINATED: usize = 128;
 /// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A rebuild refuses requests for two seconds after it has read the ledger. Only a put that takes
+/// longer can be missed by one, and yet be acknowledged.
+const SHORTER_THAN_A_REBUILD: Duration = Duration::from_secs(1);
 /// Spread at random, so that those refused together do not return together.
 const RETRY_AFTER_SECONDS: std::ops::RangeInclusive<u32> = 1..=3;
 
@@ -85,6 +89,7 @@ impl Queries {
     ) -> Result<QueryStatus, ApiError> {
         let (id, record) = (new_id(), self.as_coordinator(&link));
         let start = async {
+            self.check_ledger(&record)?;
             let seen = self.check_before_admission(&record).await?;
             let work = Work::new(&self.parts.engine, id, &record);
             let run = self.call_engine(&record, work.admit()).await?;
@@ -116,6 +121,7 @@ impl Queries {
         question: &Question,
         slot: Slot<'_>,
     ) -> Result<QueryStatus, NotSaved> {
+        self.check_ledger(record)?;
         self.recall_workers(question.recording, question.query.policy).await?;
         let mut plan = self.plan(record, question).await?;
         let engine = self.parts.engine.for_user(&record.user);
@@ -137,6 +143,11 @@ impl Queries {
         let (_slot, run) = slot.vacate_during(self.call_engine(record, run.admitted())).await;
         let record = Record { claims: seen.claims.folders.clone(), ..record.clone() };
         self.save_running(id, record, run?, seen).await
+    }
+
+    fn check_ledger(&self, record: &Record) -> Result<(), ApiError> {
+        self.parts.ledger.check_store()?;
+        if record.by_administrator { Ok(()) } else { self.parts.ledger.check_share(&record.user) }
     }
 
     async fn plan(&self, record: &Record, question: &Question) -> Result<Plan, NotSaved> {
@@ -168,8 +179,6 @@ impl Queries {
 
     /// For a job that will need a coordinator and other workers.
     async fn check_before_admission(&self, record: &Record) -> Result<Preconditions, NotSaved> {
-        // Its audit entry has no commit of the query's to wait for.
-        self.parts.audit.commit_announced();
         let (seen, has_workers) = tokio::try_join!(
             self.query_store.preconditions(record),
             self.find_workers(record.recording(), record.policy())
@@ -225,20 +234,35 @@ impl Queries {
         outcome: Result<QueryStatus, NotSaved>,
     ) -> Result<QueryStatus, ApiError> {
         match outcome {
-            Ok(status) => Ok(status),
+            Ok(status) => self.until_stored(&status).await.map(|()| status),
             Err(NotSaved::Repeats(earlier)) => self.repeat(earlier, record).await,
-            Err(NotSaved::Refused(refusal)) if refusal.code == ErrorCode::Busy => {
+            Err(NotSaved::Refused(refusal))
+                if matches!(refusal.code, ErrorCode::Busy | ErrorCode::StoreFull) =>
+            {
                 // What filled the cluster may be this very job, saved meanwhile by an earlier try.
                 if self.key_checks.is_saved(&record.idempotency_key).await?
                     && let Some(status) = self.repeat_if_saved(record).await?
                 {
                     return Ok(status);
                 }
-                self.metrics.refused.inc_by((record.job.kind() == JobKind::Query).into());
+                let is_busy_query =
+                    refusal.code == ErrorCode::Busy && record.job.kind() == JobKind::Query;
+                self.metrics.refused.inc_by(is_busy_query.into());
                 Err(refusal)
             }
             Err(NotSaved::Refused(refusal)) => Err(refusal),
         }
+    }
+
+    /// For a job that etcd has just taken. It holds no slot and no turn while it waits.
+    async fn until_stored(&self, status: &QueryStatus) -> Result<(), ApiError> {
+        let (ledger, began) = (&self.parts.ledger, Instant::now());
+        ledger.until_stored(ledger.flush()).await?;
+        if began.elapsed() > SHORTER_THAN_A_REBUILD {
+            let id = status.id.parse().expect("a status has a query's ID");
+            self.query_store.read(id).await.map_err(|error| unavailable(error.message))?;
+        }
+        Ok(())
     }
 
     async fn repeat_if_saved(&self, record: &Record) -> Result<Option<QueryStatus>, ApiError> {
@@ -254,7 +278,7 @@ impl Queries {
             self.query_store.join_link(earlier, record).await?;
         }
         let saved = self.query_store.read(earlier).await?;
-        self.query_store.confirm_in_ledger(&saved).await;
+        self.query_store.confirm_in_ledger(&saved).await?;
         saved.record.status_for_repeat(earlier, record)
     }
 }

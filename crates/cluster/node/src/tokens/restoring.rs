@@ -33,10 +33,15 @@ pub(crate) struct Demotion {
 }
 
 impl Tokens {
-    pub(super) async fn add_to_ledger(&self, entry: &Entry) {
+    /// Returns once the store has the token, and a mark by which every node would notice its loss.
+    pub(super) async fn add_to_ledger(&self, entry: &Entry) -> Result<(), ApiError> {
         let issued =
             TokenEntry { entry: entry.clone(), issued_unix_milliseconds: unix_milliseconds() };
-        self.ledger.add(ledger::Entry::Token(issued.into())).await;
+        self.ledger.store(&ledger::Entry::Token(issued.into())).await?;
+        self.catalog.leave_mark().await.map_err(unavailable)?;
+        // The mark must not vouch for an etcd that has lost the token meanwhile.
+        let found = self.etcd.get(&key(&entry.token.id)).await.map_err(unavailable)?;
+        found.map(drop).ok_or_else(|| unavailable("etcd has just lost the token; ask again"))
     }
 
     /// Enters those of the tokens that etcd has lost.
@@ -92,13 +97,13 @@ impl Tokens {
             entry.token.administrator = new.administrator;
             entry.regrouped_unix_milliseconds = Some(unix_milliseconds);
         };
-        // First, since a repeat would no longer see that anything was taken away.
+        // First, since a repeat would no longer see that anything was taken away. Like a revocation, it needs no store.
         if old.token.administrator && !new.administrator
             || old.token.groups.iter().any(|group| !new.groups.contains(group))
         {
             let (groups, administrator) = (new.groups.clone(), new.administrator);
             let demotion = Demotion { token: id.into(), groups, administrator, unix_milliseconds };
-            self.ledger.add(ledger::Entry::Demotion(demotion)).await;
+            self.ledger.add(&ledger::Entry::Demotion(demotion));
         }
         self.change_unless_revoked(id, set).await.map(drop)
     }

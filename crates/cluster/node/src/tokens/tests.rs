@@ -1,5 +1,6 @@
 use std::{future::poll_fn, pin::Pin, pin::pin, task::Poll};
 
+use contrail_catalog::Revocation;
 use contrail_launcher::testing::TestCluster;
 use futures::future::{FusedFuture, maybe_done};
 use object_store::ObjectStore;
@@ -25,8 +26,8 @@ fn tokens_with_store(cluster: &TestCluster, etcd: Etcd, store: Arc<dyn ObjectSto
 }
 
 fn tokens_on(etcd: Etcd, catalog: Catalog, settings: &NodeSettings) -> Tokens {
-    let ledger = Ledger::open(Arc::new(InMemory::new()), settings.data.join("ledger"));
-    Tokens::new(etcd, catalog, ledger.into(), settings)
+    let ledger = Ledger::new(Arc::new(InMemory::new()), contrail_peers::PeerId(1));
+    Tokens::new(etcd, catalog, ledger, settings)
 }
 
 fn another_node(cluster: &TestCluster, tokens: &Tokens) -> Tokens {
@@ -392,6 +393,48 @@ async fn a_revocation_without_the_store_outlasts_a_rollback_and_its_nodes_restar
     }
     assert!(restarted.catalog.is_revoked(&token.id).await.unwrap());
     assert!(another_node(cluster, tokens).stops_work(&token.id, "ann", 0).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_only_seen_a_pending_revocation_applies_it_again_without_the_store() {
+    let (cluster, tokens) = &start().await;
+    let away =
+        ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
+    let store = Arc::new(ThrottledStore::new(InMemory::new(), away));
+    let IssuedToken { token, secret } = issue(tokens, 86_400).await;
+    let (secret, before) =
+        (Secret::new(secret), tokens.etcd.get(&key(&token.id)).await.unwrap().unwrap());
+    let destroyed = tokens_with_store(cluster, tokens.etcd.clone(), store);
+    assert!(destroyed.revoke(&token.id).await.unwrap().pending);
+    let witness = another_node(cluster, &destroyed);
+    witness.check(&secret).await.unwrap_err();
+    let folder_of = |node| cluster.node_settings(node).unwrap().data.join("revocations");
+    let has_file = |node| {
+        std::fs::read_dir(folder_of(node)).is_ok_and(|mut files| {
+            files.any(|file| {
+                Revocation::parse(file.unwrap().file_name().to_str().unwrap())
+                    .is_some_and(|it| it.token == token.id)
+            })
+        })
+    };
+    eventually(async || has_file(0) && has_file(1)).await;
+
+    let all = contrail_etcd::DeleteOptions::new().with_prefix();
+    let rollback = [
+        TxnOp::delete("/contrail/pending-revocations/", Some(all)),
+        TxnOp::put(before.key(), before.value(), None),
+    ];
+    tokens.etcd.txn(Txn::new().and_then(rollback)).await.unwrap();
+    std::fs::remove_dir_all(folder_of(0)).unwrap();
+    let restarted = another_node(cluster, &destroyed);
+    assert_eq!(restarted.check(&secret).await.unwrap_err().code, ErrorCode::Unauthenticated);
+    let newcomer = tokens_of(cluster, tokens.etcd.clone());
+    newcomer.check(&secret).await.unwrap();
+    tokio::select! {
+        () = restarted.keep_storing_revocations() => unreachable!(),
+        () = eventually(async || newcomer.check_afresh(&secret).await.is_err()) => {}
+    }
+    assert!(newcomer.catalog.has_pending_revocation(&token.id).await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]

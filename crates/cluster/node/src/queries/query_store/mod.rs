@@ -4,6 +4,7 @@
 //! nothing. A coordinator's writes compare the revision at which it became the owner. A quick query costs
 //! one write, another two, a long one some more for its mark, and any a few more each time it changes hands.
 
+mod confirming;
 mod debts;
 mod expiry;
 mod keys;
@@ -25,6 +26,7 @@ use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
 
+use self::confirming::JobLedger;
 pub(super) use self::debts::Debt;
 use self::keys::{
     ANSWERS, LARGE, LEFTOVERS, MARKS, OWNERS, QUERIES, RUNNING, answer_sizes_prefix, ended_prefix,
@@ -60,7 +62,7 @@ pub(crate) const PAGE_MEMORY_BYTES: u64 = 24 << 20;
 pub(super) struct QueryStore {
     etcd: Etcd,
     failed: FailureCounts,
-    ledger: Option<Arc<Ledger>>,
+    ledger: Option<JobLedger>,
 }
 
 /// A query's entries at one moment.
@@ -123,7 +125,7 @@ impl QueryStore {
     }
 
     pub(super) fn with_ledger(self, ledger: Arc<Ledger>) -> QueryStore {
-        QueryStore { ledger: Some(ledger), ..self }
+        QueryStore { ledger: Some(JobLedger::new(ledger)), ..self }
     }
 
     pub(super) async fn read(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
@@ -341,7 +343,7 @@ impl QueryStore {
         self.pin_scope(id, record, lease).await?;
         let revision = self.take(id, record, (me, lease), conditions, changes).await?;
         if revision.is_some() {
-            self.add_to_ledger(id, record, None).await;
+            self.add_to_ledger(id, record, None);
         }
         Ok(revision)
     }
@@ -448,8 +450,8 @@ impl QueryStore {
     ) -> Result<bool, ApiError> {
         let put = TxnOp::put(key(QUERIES, ownership.id), encode(record), None);
         let is_saved = self.fenced(ownership, vec![put]).await?;
-        if is_saved {
-            self.add_to_ledger(ownership.id, record, None).await;
+        if is_saved && self.ticket_of(ownership.id, record).is_none() {
+            self.add_to_ledger(ownership.id, record, None);
         }
         Ok(is_saved)
     }
@@ -518,7 +520,7 @@ impl QueryStore {
             self.failed.count(error.code);
         }
         if is_saved {
-            self.add_to_ledger(id, record, stored).await;
+            self.add_to_ledger(id, record, stored);
         }
         Ok(is_saved)
     }

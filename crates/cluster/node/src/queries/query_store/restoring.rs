@@ -15,7 +15,7 @@ use super::{
     QuerySnapshot, QueryStore, RECORDS_PER_READ, StoredAnswer, disown, end, is_large, put_answer,
     start,
 };
-use crate::ledger::{self, Entry, Stage, Summary};
+use crate::ledger::{self, Stage, Summary};
 use crate::metrics::QueryMetrics;
 use crate::queries::record::{Job, Record};
 use crate::queries::sinks::Division;
@@ -39,7 +39,7 @@ pub(crate) struct JobEntry {
 /// How a query's sinks were divided into ranges.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DivisionEntry {
-    id: QueryId,
+    pub(super) id: QueryId,
     division: Division,
 }
 
@@ -99,6 +99,11 @@ fn expire_last(saved: &QuerySnapshot) -> TxnOp {
 }
 
 impl JobEntry {
+    pub(super) fn new(id: QueryId, record: &Record, index: &[u8], packed_bytes: u64) -> JobEntry {
+        let index = (!index.is_empty()).then(|| BASE64_STANDARD.encode(index));
+        JobEntry { id, record: record.clone(), index, packed_bytes }
+    }
+
     pub(crate) fn key(&self) -> String {
         key(QUERIES, self.id)
     }
@@ -168,44 +173,10 @@ impl QueryStore {
     ) -> Result<Option<Division>, ApiError> {
         let found = self.etcd.get(&key(DIVISIONS, id)).await.map_err(unavailable)?;
         let division = found.as_ref().map(decode).transpose()?;
-        if let Some((ledger, division)) = self.ledger.as_ref().zip(division) {
-            ledger.add_once(Entry::Division(DivisionEntry { id, division })).await;
+        if let Some(division) = division {
+            self.confirm_division(DivisionEntry { id, division }).await?;
         }
         Ok(division)
-    }
-
-    /// Call it once etcd has `record`, and before any user hears of that.
-    pub(in crate::queries) async fn add_to_ledger(
-        &self,
-        id: QueryId,
-        record: &Record,
-        stored: Option<&StoredAnswer>,
-    ) {
-        let Some(ledger) = &self.ledger else { return };
-        let entry = JobEntry {
-            id,
-            record: record.clone(),
-            index: stored.map(|stored| BASE64_STANDARD.encode(&stored.index)),
-            packed_bytes: stored.map_or(0, |stored| stored.packed_bytes),
-        };
-        ledger.add(Entry::Job(entry.into())).await;
-    }
-
-    /// Call it before a repeated request is answered from what etcd has.
-    pub(in crate::queries) async fn confirm_in_ledger(&self, saved: &QuerySnapshot) {
-        let Some(ledger) = &self.ledger else { return };
-        let index = (!saved.index.is_empty()).then(|| BASE64_STANDARD.encode(&saved.index));
-        let entry = JobEntry { id: saved.id, record: saved.record.clone(), index, packed_bytes: 0 };
-        ledger.add_once(Entry::Job(entry.into())).await;
-    }
-
-    /// Takes jobs that have expired out of the ledger. Until then they would come back to etcd.
-    pub(in crate::queries) async fn expire_in_ledger(
-        &self,
-        expired: &[QuerySnapshot],
-    ) -> Result<(), ApiError> {
-        let Some(ledger) = &self.ledger else { return Ok(()) };
-        ledger.expire(expired.iter().map(|snapshot| key(QUERIES, snapshot.id)).collect()).await
     }
 
     fn for_restoring(etcd: &Etcd) -> QueryStore {
@@ -274,7 +245,7 @@ impl QueryStore {
 }
 
 /// It never falls while etcd loses nothing. Of two endings the earlier holds, since users may have seen it.
-fn rank(record: &Record) -> [u64; 4] {
+pub(super) fn rank(record: &Record) -> [u64; 4] {
     let state = &record.state;
     let [earliness, attempts, is_at_rest] = state.ending().map_or([0; 3], |ending| {
         [!ending.unix_milliseconds, record.attempts.into(), (!state.needs_coordinator()).into()]
