@@ -11,6 +11,7 @@ The problems that they describe are still real.
 ## Scheduling and memory
 
 - [The third policy: a few rules](third-scheduler.md)
+- [The scheduler stops knowing the methods](plans.md)
 - [Quick queries run first](quick-queries-run-first.md)
 - [Narrow queries first, in a burst](narrow-queries-in-a-burst.md)
 - [Overload, measured on real processes](overload-measured.md)

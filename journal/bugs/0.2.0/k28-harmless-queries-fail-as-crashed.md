@@ -10,3 +10,7 @@ It was a known issue. **No fix was tried,** since we found none that is sound.
 | allow more deaths | A guilty query would take as many more nodes with it |
 
 **Test.** `a_harmless_query_is_not_blamed_for_nodes_that_die_sooner_than_its_tasks_end`, which is expected to fail.
+
+**A way that might be sound, not built.** At the sixth death, the next coordinator holds the query without running it, for twice the stall timeout. If it dies meanwhile, the deaths are forgiven. If it lives, it runs the query, and two such deaths fail it.
+Another guilty query seldom kills that one resting node, so two would not pardon each other for ever. But a guilty query would stop two more nodes, where the threat model says six.
+And `a_query_that_only_ever_loses_coordinators_fails` kills a harmless query's coordinators from outside and demands `crashed`, so any fix must replace that test by one whose query is really guilty.

@@ -5,7 +5,7 @@ use std::{fmt::Display, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Durat
 use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
 use contrail_engine::{
-    Config, Engine, Failure, Monitor, Progress, QueryId, Source, Statistics, Trust,
+    Config, Engine, Failure, Monitor, PlanStatus, Progress, QueryId, Source, Statistics, Trust,
 };
 use contrail_query::Query;
 use contrail_recording::Recording;
@@ -219,7 +219,7 @@ pub(crate) fn show(bar: &ProgressBar, progress: &Progress) {
         .map(|(name, crossed)| crossed.map_or(String::new(), |count| format!(", {count} {name}")));
     bar.set_length(progress.instructions.max(1));
     bar.set_position(progress.instructions_replayed);
-    bar.set_message(match progress.choice {
+    bar.set_message(match PlanStatus::of(progress).choice {
         Some(contrail_engine::Choice::Scouts) => "scouting".into(),
         _ => format!("{epochs} epochs: {epochs_sealed} replayed{}", passes.concat()),
     });

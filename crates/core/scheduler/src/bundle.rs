@@ -1,6 +1,6 @@
 //! One blob that holds many *items*, each of which can be fetched and checked by itself.
 //!
-//! Every epoch of a link has something to say to every shard. With a file for each pair there would
+//! In a shuffle, each task of one step has something for each task of the next. With a file for each pair there would
 //! be hundreds of thousands, and the planner would have to hear of them all.
 //!
 //! A bundle starts with the offset of each item, and then that of its own end. An item starts with
@@ -17,7 +17,7 @@ const CHECKSUM_BYTES: usize = size_of::<u128>();
 /// The two offsets between which an item lies.
 pub type Bounds = [[u8; OFFSET_BYTES]; 2];
 
-pub(crate) fn pack(items: &[Vec<u8>]) -> Vec<u8> {
+pub fn pack(items: &[Vec<u8>]) -> Vec<u8> {
     let mut offsets = vec![(items.len() + 1) * OFFSET_BYTES];
     for (index, item) in items.iter().enumerate() {
         offsets.push(offsets[index] + CHECKSUM_BYTES + item.len());
@@ -48,7 +48,7 @@ pub fn cut(bundle: &Bytes, index: u32) -> Option<Bytes> {
 }
 
 /// An item without its checksum, unless it is damaged.
-pub(crate) fn check(item: &Bytes, index: u32) -> Option<Bytes> {
+pub fn check(item: &Bytes, index: u32) -> Option<Bytes> {
     let (expected, content) = item.split_first_chunk()?;
     (*expected == checksum(index, content)).then(|| item.slice(CHECKSUM_BYTES..))
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Class, Effect, EpochView, Event, Failure, Job, JobId, Member, NodeId, Preference,
+    Blob, Class, Effect, EpochView, Event, Failure, JobId, JobSpec, Member, NodeId, Preference,
     Progress, TaskError, TraceEntry,
     context::Context,
     message::{Body, Casualty, JobState, Request, Scope, Status},
@@ -46,7 +46,7 @@ pub struct Part {
 #[derive(Debug)]
 pub(crate) struct Client {
     id: JobId,
-    job: Arc<Job>,
+    job: Arc<JobSpec>,
     admission: Admission,
     /// The workers that it prefers, and when that list last changed.
     members: (Vec<Member>, Tick),
@@ -91,7 +91,7 @@ impl Part {
 impl Client {
     pub(crate) fn new(
         id: JobId,
-        job: Arc<Job>,
+        job: Arc<JobSpec>,
         admission: Admission,
         bytes_taken: u64,
         context: &mut Context,
@@ -132,7 +132,7 @@ impl Client {
         }
     }
 
-    pub(crate) fn job(&self) -> &Job {
+    pub(crate) fn job(&self) -> &JobSpec {
         &self.job
     }
 
@@ -297,7 +297,7 @@ impl Connection {
     /// All clients choose the series' most preferred member, so that their jobs share its replays.
     fn new(
         id: JobId,
-        job: &Job,
+        job: &JobSpec,
         members: &[Member],
         abandoned: &[NodeId],
         context: &mut Context,
@@ -325,9 +325,9 @@ impl Connection {
     }
 }
 
-/// A linked query of one part runs on this node, and knows a few others in case this one is sick.
-fn choose_members(job: &Job, known: &[Member], context: &Context) -> Vec<Member> {
-    if job.is_shift() {
+/// A job of one task runs on this node, and knows a few others in case this one is sick.
+fn choose_members(job: &JobSpec, known: &[Member], context: &Context) -> Vec<Member> {
+    if job.is_resident {
         return Vec::new();
     }
     let cores = context.limits.cores_per_query;

@@ -8,7 +8,7 @@ use std::{
 use crate::{
     Effect, Event, JobId, Limits, Member, Message, NodeId, NodeSize, StoreAccess, TaskId,
     message::Body,
-    planner::ScoutingCosts,
+    planner::SeriesCosts,
     tuning::{
         STARVATION_LINGERS, STARVED_SUSPECT_AFTER, SUSPECT_AFTER, SUSPICION_LASTS, WORK_PER_MESSAGE,
     },
@@ -29,7 +29,7 @@ pub(crate) struct Context {
     /// The peers that were found silent, and when.
     suspects: BTreeMap<NodeId, Tick>,
     starved_until: Tick,
-    pub(crate) scouting_costs: ScoutingCosts,
+    pub(crate) series_costs: SeriesCosts,
     pub(crate) effects: Vec<Effect>,
     /// See [`Step::work`](crate::Step::work).
     pub(crate) work: u64,
@@ -58,7 +58,7 @@ impl Context {
             absent: NodeSize::default(),
             suspects: BTreeMap::new(),
             starved_until: Tick::default(),
-            scouting_costs: ScoutingCosts::default(),
+            series_costs: SeriesCosts::default(),
             effects: Vec::new(),
             work: 0,
             to_self: VecDeque::new(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use contrail_machine::Span;
 use serde::{Deserialize, Serialize};
 
-use crate::{Choice, Class, Failure, NodeId, TaskId};
+use crate::{Class, Failure, NodeId, TaskId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
@@ -25,9 +25,9 @@ pub enum Event {
     Reclassified {
         class: Class,
     },
-    /// Unless the query has only ever used summaries or a graph.
-    MethodChosen {
-        choice: Choice,
+    /// What the job's plan has decided, in its own words.
+    PlanDecided {
+        what: String,
     },
     Planned {
         span: Span,
@@ -77,11 +77,6 @@ pub enum Event {
     /// The rest of the run cannot add to the answer.
     PassEnded {
         remaining: Span,
-    },
-    /// The link has lost several workers or planners, and keeps its results in the store from now on.
-    LinkSaves,
-    LinkGivenUp {
-        reason: String,
     },
     Completed {
         bytes: u64,

@@ -6,11 +6,14 @@
 //!
 //! A peer plays three roles:
 //!
-//! - As a *client* it submits a [`Job`], and is told where the parts of its answer are.
-//! - As a *planner* it turns jobs into [`Task`]s and places those. All jobs that need the
+//! - As a *client* it submits a [`JobSpec`], and is told where the parts of its answer are.
+//! - As a *planner* it runs each job's [`Plan`], and places its tasks. All jobs that need the
 //!   summaries of one [`Series`] go to the same planner, and so share one replay. Those planners
 //!   are a second state machine, [`SeriesPlanners`].
 //! - As a *worker* it gives cores and memory to tasks, in one order, and keeps what they make.
+//!
+//! The scheduler knows no method of answering a query. It sees what jobs and tasks cost, and their payloads are opaque.
+//! The one work that it orders itself is the replay that makes a series' summaries, since all methods may share those.
 //!
 //! Nothing relies on a message arriving, arriving once, or arriving in order: each states the
 //! sender's whole present wish or knowledge, and is repeated for as long as it matters. Tasks are
@@ -19,54 +22,43 @@
 //! `docs/internals/scheduling.md` states the policy. `policy.rs` has its constants, and `tuning.rs` all others.
 
 pub mod bundle;
-mod choice;
 mod client;
 mod context;
+mod direction;
 mod event;
-mod execute;
 mod job;
 mod message;
-mod outputs;
-mod parts;
 mod peer;
+mod plan;
 mod planner;
 mod planners;
 pub mod policy;
 mod preference;
-mod questions;
-mod saved;
-mod scouting;
-mod stage;
-pub mod stream;
-mod sweep;
 mod task;
 pub mod tuning;
 mod units;
-mod waypoint;
 mod worker;
 
-pub use choice::Choice;
 pub use client::{Admission, Answer, Part};
-pub use contrail_passes::{
-    Helpers, InTurn, Leg,
-    streaming::{STRANDS_MAX, Sweeper},
-};
+pub use direction::Direction;
 pub use event::{Event, TraceEntry};
-pub use execute::{Host, LinkOutcome, OutputKind, execute, read_manifest};
-pub use job::{Class, Duty, Extent, Failure, Job, Layout, Method, Series};
+pub use job::{Class, Failure, JobSpec, Layout, Queue, Series};
 pub use message::{EpochView, Message, Progress, StoreAccess};
-pub use outputs::DueOutputs;
 pub use peer::{Effect, Limits, Member, NodeSize, Peer};
+pub use plan::{
+    AnswerParts, Demand, Forecast, Lost, MakePlan, Plan, PlanReport, Resource, Savepoint,
+    SummaryUse, TaskResult,
+};
+pub use planner::{
+    Home, JobInfo, Placement, PlacementHints, PlanContext, RetryKey, TaskInfo, Tile, TileState,
+    Tiling, WorkerInfo,
+};
 pub use planners::{SeriesPlanners, Step};
 pub use preference::Preference;
-pub use questions::answer_question;
-pub use saved::Saved;
-pub use scouting::{ScoutKit, ScoutStep, Scouting};
-pub use stage::Stage;
-pub use sweep::{BlockInterval, Mark, SweepMemory};
 pub use task::{
-    Blob, BlobId, EpochInput, Grant, Output, Phase, Position, Stored, Task, TaskError, TaskId, Work,
+    Account, Blob, BlobId, Footprint, Grant, Output, Phase, Position, Profile, ReplayOrder, Saved,
+    Stored, TaskError, TaskId, TaskKind, TaskSpec,
 };
 pub use tuning::TICK;
-pub use units::{ExecutorId, JobId, NodeId, QueryId, UserId};
+pub use units::{ExecutorId, JobId, NodeId, QueryId, Tick, UserId};
 pub use worker::Load;

@@ -13,9 +13,9 @@ use contrail_machine::{InstructionCount, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Blob, BlobId, Choice, Class, Failure, Job, JobId, Member, NodeId, NodeSize, Output,
-    Part, Position, QueryId, Series, Stored, Task, TaskError, TaskId, TraceEntry, planner::Subject,
-    sweep::Bookmark, waypoint::Waypoint,
+    Admission, Blob, BlobId, Class, Failure, JobId, JobSpec, Member, NodeId, NodeSize, Output,
+    Part, Position, QueryId, Savepoint, Series, Stored, TaskError, TaskId, TaskSpec, TraceEntry,
+    planner::Subject, tuning::BULKY_BYTES_PER_MESSAGE,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ pub(crate) enum Body {
 pub(crate) enum Scope {
     /// Every job that needs these summaries.
     Series(Series),
-    /// One job that reads a linked graph, and so shares nothing.
+    /// One job that shares nothing.
     Job(JobId),
 }
 
@@ -54,7 +54,7 @@ pub(crate) struct Request {
     pub(crate) scope: Scope,
     pub(crate) id: JobId,
     /// Left out once the planner knows it.
-    pub(crate) job: Option<Arc<Job>>,
+    pub(crate) job: Option<Arc<JobSpec>>,
     /// The workers to use, the most preferred first. Left out unless they have lately changed.
     pub(crate) members: Option<Vec<Member>>,
     /// The most that any node has which has lately left, and may be restarting.
@@ -128,14 +128,21 @@ pub(crate) struct Orders {
 pub(crate) struct JobOrder {
     pub(crate) id: JobId,
     /// Left out once the worker knows it.
-    pub(crate) job: Option<Arc<Job>>,
+    pub(crate) job: Option<Arc<JobSpec>>,
     pub(crate) standing: Standing,
     /// Some client has lately been heard from. Otherwise the job is only kept in case one returns.
     pub(crate) has_client: bool,
     /// [`Admission::Ask`] makes this worker vote on whether the job is admitted.
     pub(crate) admission: Admission,
     /// For this worker to keep. It comes only now and then.
-    pub(crate) waypoint: Option<Waypoint>,
+    pub(crate) savepoint: Option<KeptSavepoint>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KeptSavepoint {
+    /// Its planner's node, and that planner's serial number when the job came.
+    pub(crate) author: (NodeId, u64),
+    pub(crate) savepoint: Savepoint,
 }
 
 /// What a job's planner has worked out, and every worker orders and admits the job by.
@@ -150,7 +157,7 @@ pub(crate) struct Standing {
     pub(crate) disk_level: u32,
     /// Its place in the order of arrival. Zero until the workers have been surveyed.
     pub(crate) ticket: u64,
-    /// Whether it waits for any replay or scout.
+    /// Whether it waits for any task that runs the guest.
     pub(crate) is_cold: bool,
     /// Whether later jobs must leave it most of its cores. Otherwise it has only an occasional turn.
     pub(crate) has_large_share: bool,
@@ -166,7 +173,7 @@ pub(crate) struct Standing {
 pub(crate) struct TaskOrder {
     pub(crate) id: TaskId,
     /// Left out once the worker knows it.
-    pub(crate) task: Option<Arc<Task>>,
+    pub(crate) task: Option<Arc<TaskSpec>>,
     /// The job on whose account it runs, and its place among that job's tasks.
     pub(crate) job: JobId,
     pub(crate) rank: u64,
@@ -175,7 +182,7 @@ pub(crate) struct TaskOrder {
     pub(crate) stop_at: Option<InstructionCount>,
     /// Where the next visit of its chain waits.
     pub(crate) hands_to: Option<NodeId>,
-    /// What it [awaits](Task::awaits), in case the handover has been lost.
+    /// What it [awaits](TaskSpec::awaits), in case the handover has been lost.
     pub(crate) supplied: Option<Blob>,
 }
 
@@ -186,16 +193,14 @@ pub(crate) struct Report {
     pub(crate) heeded: u64,
     /// The jobs that the worker knows, each with its vote on their admission, once it has one.
     pub(crate) jobs: Vec<(JobId, Option<bool>)>,
-    /// Those of them for whose query it has a later [`Job::attempt`], from any planner.
+    /// Those of them for whose query it has a later [`JobSpec::attempt`], from any planner.
     pub(crate) superseded: Vec<JobId>,
     /// This planner's tasks, and every replay of the series, whoever ordered it. They are in the order of their IDs.
     pub(crate) tasks: Vec<TaskReport>,
     /// The version and the list of the series' summaries, unless the planner has that version.
     pub(crate) inventory: Option<(u64, Vec<(Span, Stored)>)>,
-    /// For those of its jobs whose queries have left one.
-    pub(crate) bookmarks: Vec<(JobId, Bookmark)>,
-    /// Likewise, but only until the planner has heard that the worker knows the job.
-    pub(crate) waypoints: Vec<(JobId, Waypoint)>,
+    /// For those of its jobs whose queries have left one, until the planner has heard that the worker knows the job.
+    pub(crate) savepoints: Vec<(JobId, KeptSavepoint)>,
     pub(crate) capacity: Capacity,
     /// Those in other planners' orders for the same scope.
     pub(crate) casualties: Vec<Casualty>,
@@ -279,10 +284,8 @@ pub(crate) struct ReplayReport {
 pub struct Progress {
     /// `None` until it is admitted.
     pub class: Option<Class>,
-    /// `None` for a job that is no query.
-    pub choice: Option<Choice>,
-    /// Whether a link would pay, if the recording has none.
-    pub has_earned_link: bool,
+    /// A few bytes from the job's plan, which only its client understands. They are zero until the plan has reported.
+    pub plan_note: [u8; 4],
     pub epochs: u64,
     pub epochs_sealed: u64,
     /// Those that were sealed before the job came.
@@ -317,6 +320,25 @@ pub struct EpochView {
     /// How often these instructions went to an idle core, and how often they were lost.
     pub thefts: u32,
     pub retries: u32,
+}
+
+/// How much of one message its savepoints and its [bulky](crate::Profile) tasks have taken.
+#[derive(Debug, Default)]
+pub(crate) struct MessageBudget {
+    spent: usize,
+}
+
+impl MessageBudget {
+    /// Whether `content` may go in the message. If not, it goes with a later one.
+    pub(crate) fn has_room_for(&mut self, content: &impl Serialize) -> bool {
+        let has_room = self.spent < BULKY_BYTES_PER_MESSAGE;
+        self.spent += if has_room {
+            postcard::experimental::serialized_size(content).unwrap_or(0)
+        } else {
+            0
+        };
+        has_room
+    }
 }
 
 impl Message {
@@ -354,7 +376,9 @@ impl Message {
             }
             Body::Orders(orders) => {
                 for order in orders.tasks.iter().flatten() {
-                    order.task.iter().for_each(|task| task.work.mention(&mut nodes));
+                    for task in order.task.iter() {
+                        nodes.extend(&task.reads_from);
+                    }
                     nodes.extend(order.hands_to);
                     nodes
                         .extend(order.supplied.iter().filter_map(|blob| Some(blob.stored()?.node)));
@@ -367,15 +391,15 @@ impl Message {
 }
 
 impl Scope {
-    pub(crate) fn of(id: JobId, job: &Job) -> Scope {
-        if job.independent_tasks().is_some() { Scope::Job(id) } else { Scope::Series(job.series) }
+    pub(crate) fn of(id: JobId, job: &JobSpec) -> Scope {
+        if job.independent_tasks.is_some() { Scope::Job(id) } else { Scope::Series(job.series) }
     }
 }
 
 impl Standing {
     /// Whether a short trial could end the job.
-    pub(crate) fn may_be_tried(&self, job: &Job) -> bool {
-        !self.is_cold && job.best_class != Class::Background && !job.awaits_graph()
+    pub(crate) fn may_be_tried(&self, job: &JobSpec) -> bool {
+        !self.is_cold && job.best_class != Class::Background && !job.is_placeholder
     }
 }
 

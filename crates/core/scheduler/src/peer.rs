@@ -10,9 +10,9 @@ use contrail_machine::{InstructionCount, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Answer, Blob, BlobId, Class, EpochView, Event, ExecutorId, Failure, Grant, Job,
-    JobId, Load, Message, NodeId, Output, Position, Preference, Progress, QueryId, Series,
-    StoreAccess, Stored, TaskError, TaskId, TraceEntry,
+    Admission, Answer, Blob, BlobId, Class, EpochView, Event, ExecutorId, Failure, Grant, JobId,
+    JobSpec, Load, MakePlan, Message, NodeId, Output, Position, Preference, Progress, QueryId,
+    Series, StoreAccess, Stored, TaskError, TaskId, TraceEntry,
     client::Client,
     context::{Context, Role},
     message::Body,
@@ -60,7 +60,7 @@ pub struct Limits {
     pub scratch_bytes: u64,
     /// A task whose client has yet to take more of its text than this is suspended.
     pub unread_text_bytes: u64,
-    /// Going forward, a bookmark has the rows before it only while they take no more than this.
+    /// A savepoint keeps no more than this of the answer's rows.
     pub kept_rows_bytes: u64,
     /// A planner begins on no further job in a step that has done this much [work](crate::Step::work).
     pub planning_work_per_step: u64,
@@ -79,7 +79,7 @@ pub enum Effect {
     Grow(TaskId, u64),
     /// Asks a replay to end at this cut. Its next [`Position`] says where it will.
     StopAt(TaskId, InstructionCount),
-    /// Gives a sweep its frontier, after [`Peer::task_awaits_frontier`].
+    /// Gives a task what was handed over to it, after [`Peer::task_awaits_handover`].
     Supply(TaskId, Blob),
     /// Ends a task and its executor. The memory counts as held until [`Peer::task_ended`].
     Kill(TaskId),
@@ -132,9 +132,9 @@ impl Limits {
 }
 
 impl Peer {
-    pub fn new(id: NodeId, limits: Limits) -> Peer {
+    pub fn new(id: NodeId, limits: Limits, make_plan: MakePlan) -> Peer {
         let context = Context::new(id, limits, Role::Peer);
-        let (clients, planners) = Default::default();
+        let (clients, planners) = (BTreeMap::new(), Planners::new(make_plan));
         Peer { context, clients, planners, worker: Worker::new(limits) }
     }
 
@@ -215,7 +215,7 @@ impl Peer {
         if node != self.context.id {
             self.context.suspect(node);
             self.clients.values_mut().for_each(|one| one.avoid(node, &mut self.context));
-            self.planners.avoid(node, &self.context);
+            self.planners.avoid(node, &mut self.context);
         }
     }
 
@@ -274,7 +274,7 @@ impl Peer {
         let mut jobs = self.clients.values().map(Client::job);
         let series = BTreeSet::from_iter(jobs.clone().map(|job| job.series));
         let own =
-            jobs.any(Job::is_wide_read).then(|| Preference::of_wide_reads(id, cores_per_query));
+            jobs.any(JobSpec::is_wide_read).then(|| Preference::of_wide_reads(id, cores_per_query));
         series
             .into_iter()
             .map(|series| Preference::new(series, cores_per_query))
@@ -304,9 +304,9 @@ impl Peer {
         self.worker.task_outgrew(id)
     }
 
-    /// A sweep has made its blocks, and stands still until an [`Effect::Supply`].
-    pub fn task_awaits_frontier(&mut self, id: TaskId) {
-        self.worker.task_awaits_frontier(id, &mut self.context);
+    /// A task that [started early](crate::Profile) has done what it can, and stands still until an [`Effect::Supply`].
+    pub fn task_awaits_handover(&mut self, id: TaskId) {
+        self.worker.task_awaits_handover(id, &mut self.context);
     }
 
     /// `retained_bytes` is what the executor still holds, or `None` if it has exited.
@@ -325,16 +325,16 @@ impl Peer {
 
     // Calls from this node's users.
 
-    /// The answer is given from byte `bytes_taken` on. Submitting a link that is already submitted
+    /// The answer is given from byte `bytes_taken` on. Submitting a joint job that is already submitted
     /// here gives the same ID, and one [`Peer::release`] ends both.
     pub fn submit(
         &mut self,
         query: QueryId,
-        job: Arc<Job>,
+        job: Arc<JobSpec>,
         admission: Admission,
         bytes_taken: u64,
     ) -> JobId {
-        let id = match job.is_link() {
+        let id = match job.is_joint {
             true => JobId { query, client: NodeId(0), serial: 0 },
             false => JobId { query, client: self.context.id, serial: self.context.next_serial() },
         };
@@ -344,7 +344,7 @@ impl Peer {
         id
     }
 
-    /// Cancels a job that has not ended, unless it is a link that another node wants too.
+    /// Cancels a job that has not ended, unless it is a joint one that another node wants too.
     pub fn release(&mut self, id: JobId) {
         if let Some(client) = self.clients.remove(&id) {
             client.release(&mut self.context);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use crate::{
-    Effect, Limits, Message, NodeId,
+    Effect, Limits, MakePlan, Message, NodeId,
     context::{Context, Role},
     message::{Body, JobState, Request, Scope, Status},
     planner::Planner,
@@ -34,17 +34,18 @@ pub struct Step {
     pub is_unfinished: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Planners {
+    make_plan: MakePlan,
     all: BTreeMap<Scope, Planner>,
     /// Those that have news, or jobs to plan. Each lookup has a planner, so a step must not visit all.
     due: BTreeSet<Scope>,
 }
 
 impl SeriesPlanners {
-    pub fn new(id: NodeId, limits: Limits) -> SeriesPlanners {
+    pub fn new(id: NodeId, limits: Limits, make_plan: MakePlan) -> SeriesPlanners {
         let context = Context::new(id, limits, Role::SeriesPlanners);
-        SeriesPlanners { context, planners: Planners::default() }
+        SeriesPlanners { context, planners: Planners::new(make_plan) }
     }
 
     /// Each planner stops once it has done [`Limits::planning_work_per_step`], so that it keeps answering in time.
@@ -71,7 +72,7 @@ impl SeriesPlanners {
     pub fn suspect(&mut self, node: NodeId) {
         if node != self.context.id {
             self.context.suspect(node);
-            self.planners.avoid(node, &self.context);
+            self.planners.avoid(node, &mut self.context);
         }
     }
 
@@ -92,6 +93,10 @@ impl SeriesPlanners {
 }
 
 impl Planners {
+    pub(crate) fn new(make_plan: MakePlan) -> Planners {
+        Planners { make_plan, all: BTreeMap::new(), due: BTreeSet::new() }
+    }
+
     pub(crate) fn act(&mut self, context: &mut Context) {
         self.due.retain(|scope| {
             if self.all.get_mut(scope).is_some_and(|planner| !planner.act(context)) {
@@ -122,8 +127,8 @@ impl Planners {
         }
     }
 
-    pub(crate) fn avoid(&mut self, node: NodeId, context: &Context) {
-        self.all.values_mut().for_each(|planner| planner.avoid(node, context.now));
+    pub(crate) fn avoid(&mut self, node: NodeId, context: &mut Context) {
+        self.all.values_mut().for_each(|planner| planner.avoid(node, context));
         self.due.extend(self.all.keys());
     }
 
@@ -147,7 +152,7 @@ impl Planners {
         if let Some(job) = request.job.as_ref().filter(|job| Scope::of(id, job) == scope) {
             let planner =
                 self.all.entry(scope).or_insert_with(|| Planner::new(scope, job, context));
-            planner.add_job(id, job, context);
+            planner.add_job(id, job, self.make_plan, context);
         }
         if !self.all.get_mut(&scope).is_some_and(|one| one.heed(from, sequence, request, context)) {
             let (parts, progress, epochs, trace, casualties) = Default::default();

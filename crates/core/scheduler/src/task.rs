@@ -1,13 +1,12 @@
 //! The unit of work, and what it reads and makes.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use contrail_graph::link::FinishStep;
 use contrail_machine::{InstructionCount, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::{Duty, ExecutorId, Failure, Job, JobId, Mark, NodeId, Saved, ScoutStep, Stage, bundle};
+use crate::{ExecutorId, Failure, JobId, JobSpec, NodeId, bundle};
 
 /// Never reused, by any planner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,66 +16,89 @@ pub struct TaskId {
 }
 
 /// A pure function of its job and its inputs, which one executor runs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Task {
-    pub work: Work,
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TaskSpec {
+    /// For traces.
+    pub name: String,
+    /// The instructions that it is about, if it is about any.
+    pub span: Option<Span>,
+    /// Only executors understand it. It is empty if the task is a replay.
+    pub payload: Bytes,
+    /// The scheduler orders replays itself, since their summaries serve all jobs of a series.
+    pub replay: Option<ReplayOrder>,
+    /// What a task of a chain starts from. Its worker fills this in when the task that it awaits hands over.
+    pub carried: Option<Blob>,
+    /// Set from [`Placement::awaits`](crate::Placement).
+    pub awaits: Option<TaskId>,
+    /// The nodes from which it fetches files.
+    pub reads_from: Vec<NodeId>,
     /// The worker reserves its usual amount of memory, or this much if that is more.
     pub memory_bytes_min: u64,
-    /// The visit that has yet to hand over what this one starts from.
-    pub(crate) awaits: Option<TaskId>,
+    pub profile: Profile,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Work {
-    /// Seals summaries one after another, ending one at each of `cuts`. It stops early once they
-    /// take `bytes_max` together.
-    Replay {
-        /// A length of the series' run that includes `span`. It need not be that of the task's job,
-        /// since a replay can pass from one job to another.
-        recording: [u8; 32],
-        span: Span,
-        cuts: Vec<InstructionCount>,
-        bytes_max: u64,
-        /// It seals once it has filled one part in this many of its memory.
-        memory_divisor: usize,
-    },
-    /// Makes one output for each epoch, or text. A serial stage starts from `carried`. A sharded stage puts all its outputs
-    /// in one bundle. A backward visit may go on to find the sources of its first epochs. Writing a segment makes a note.
-    /// If it `saves`, what would be a file goes to the store.
-    Epochs { stage: Stage, epochs: Vec<EpochInput>, carried: Option<Blob>, saves: bool },
-    /// Copies a link's files to the store, and makes a result for each.
-    Save { files: Vec<Blob> },
-    /// Makes the text of a backward query from the sources of each epoch.
-    Merge { sources: Vec<Blob> },
-    /// Makes the text of one of the job's parts, or of some of its positions, from the linked graph.
-    Read { part: usize, positions: Range<u64> },
-    /// Makes the text of one of the job's requests, from the recording or its linked graph.
-    Inspect { request: usize },
-    /// One of the tasks of a query that scouts.
-    Scouting { step: ScoutStep, inputs: Vec<Blob> },
-    /// Does one of the job's requests for a stream.
-    Follow { duty: Duty, request: usize },
-    /// Replays an interval into blocks, and takes the frontier across them. It starts without that, if it awaits it.
-    Sweep { span: Span, frontier: Option<Blob> },
-    /// Puts a frontier and the sweeps' findings before it in one result.
-    Bookmark { mark: Mark, frontier: Blob, findings: Vec<Blob> },
-    /// Makes text from the findings of sweeps.
-    Assemble { findings: Vec<Blob> },
-    /// One of the steps that index a link's segments, or the last, which makes the graph usable.
-    Finish { step: FinishStep, inputs: Vec<Blob>, saves: bool },
-    /// Stores the verdict that the graph would be too large.
-    GiveUp { reason: String },
+/// How a task behaves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    pub kind: TaskKind,
+    pub account: Account,
+    pub footprint: Footprint,
+    /// It is moved off a worker that cannot read the store promptly.
+    pub needs_store: bool,
+    /// All later work waits for it, so it gets a thread for every core.
+    pub is_serial: bool,
+    /// It writes text that may have to wait for earlier text, and that for a replay. So it keeps no replay waiting.
+    pub waits_for_reader: bool,
+    /// It starts before the task that it awaits has handed over, and asks for that when it is ready. Its planner hears of
+    /// each output at once.
+    pub starts_early: bool,
+    /// It hands over even what is empty. Otherwise its chain may end there, which only its plan can decide.
+    pub always_hands_over: bool,
+    /// Its order or its outputs may be large, so one message has only a few such tasks.
+    pub is_bulky: bool,
 }
 
+/// A job's tasks of one kind share what is learnt of their memory. Tasks of one kind whose spans overlap count as the same
+/// work when workers die. Replays have the default kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TaskKind(pub u8);
+
+/// How a task's CPU time counts towards its job's size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Account {
+    /// It is expected to cost what logging the job's span does.
+    #[default]
+    Replays,
+    /// It is expected to cost little.
+    Passes,
+    /// The plan has a [`Forecast`](crate::Forecast) of it.
+    Forecast,
+}
+
+/// How much memory a task usually reserves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footprint {
+    /// It logs the guest, and so needs a core and most of that core's memory for seconds on end.
+    #[default]
+    Logging,
+    /// It can use as much, unless its job is a lookup.
+    Large,
+    /// It can use this many bytes beyond its minimum, and the buffers that an earlier task has left in an executor.
+    Buffers(u64),
+    Small,
+}
+
+/// Seals summaries one after another, ending one at each of `cuts`. It stops early once they take `bytes_max` together.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EpochInput {
+pub struct ReplayOrder {
+    /// A length of the series' run that includes `span`. It need not be that of the task's job,
+    /// since a replay can pass from one job to another.
+    pub recording: [u8; 32],
     pub span: Span,
-    /// `None` if the stage does not read it.
-    pub summary: Option<Stored>,
-    /// The outputs of earlier stages at this epoch.
-    pub blobs: Vec<Blob>,
-    /// A visit must first do the epoch's launch, whose output is left empty above.
-    pub is_unlaunched: bool,
+    pub cuts: Vec<InstructionCount>,
+    pub bytes_max: u64,
+    /// It seals once it has filled one part in this many of its memory.
+    pub memory_divisor: usize,
 }
 
 /// Immutable bytes. Small ones travel in messages, and the others stay where they were made.
@@ -95,6 +117,13 @@ pub enum Blob {
 pub struct Stored {
     pub node: NodeId,
     pub id: BlobId,
+    pub bytes: u64,
+    pub hash: u128,
+}
+
+/// An object in the store, which outlasts every worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
     pub bytes: u64,
     pub hash: u128,
 }
@@ -153,9 +182,9 @@ pub enum TaskError {
     Unreachable(Stored),
 }
 
-/// A task that has been given a core and memory.
+/// A task that has been given a core and memory. The parameters are for whoever decodes the payloads.
 #[derive(Clone, Debug)]
-pub struct Grant {
+pub struct Grant<Job = JobSpec, Task = TaskSpec> {
     pub id: TaskId,
     pub job_id: JobId,
     pub job: Arc<Job>,
@@ -168,112 +197,14 @@ pub struct Grant {
     pub threads: u32,
 }
 
-impl Work {
-    pub fn is_replay(&self) -> bool {
-        matches!(self, Work::Replay { .. })
+impl TaskSpec {
+    pub(crate) fn of_replay(replay: ReplayOrder, memory_bytes_min: u64) -> TaskSpec {
+        let (name, span) = ("replay".into(), Some(replay.span));
+        TaskSpec { name, span, replay: Some(replay), memory_bytes_min, ..TaskSpec::default() }
     }
 
-    pub fn is_sweep(&self) -> bool {
-        matches!(self, Work::Sweep { .. })
-    }
-
-    /// Such work needs a core and much memory, for seconds on end.
-    pub fn logs_in_bulk(&self) -> bool {
-        self.is_replay() || self.is_sweep()
-    }
-
-    pub fn is_scout(&self) -> bool {
-        matches!(self, Work::Scouting { step: ScoutStep::Scout(_), .. })
-    }
-
-    /// Whether it may read or write a graph.
-    pub fn uses_graph(&self) -> bool {
-        match self {
-            Work::Epochs { stage, saves, .. } => *saves || *stage == Stage::WriteSegment,
-            Work::Replay { .. } | Work::Merge { .. } => false,
-            Work::Sweep { .. } | Work::Bookmark { .. } | Work::Assemble { .. } => false,
-            _ => true,
-        }
-    }
-
-    /// Whether its large outputs go to the store.
-    pub fn saves(&self) -> bool {
-        matches!(
-            self,
-            Work::Epochs { saves: true, .. } | Work::Finish { saves: true, .. } | Work::Save { .. }
-        )
-    }
-
-    pub fn name(&self) -> &'static str {
-        match self {
-            Work::Replay { .. } => "replay",
-            Work::Epochs { stage, .. } => stage.name(),
-            Work::Save { .. } => "save",
-            Work::Merge { .. } | Work::Assemble { .. } => "merge",
-            Work::Sweep { .. } => "sweep",
-            Work::Bookmark { .. } => "bookmark",
-            Work::Read { .. } => "read graph",
-            Work::Inspect { .. } => "inspect",
-            Work::Scouting { step: ScoutStep::Scout(_), .. } => "scout",
-            Work::Scouting { step: ScoutStep::Cross { .. }, .. } => "cross",
-            Work::Scouting { step: ScoutStep::Conclude, .. } => "merge",
-            Work::Follow { duty: Duty::Follow, .. } => "follow",
-            Work::Follow { duty: Duty::PrepareAhead, .. } => "prepare ahead",
-            Work::Follow { duty: Duty::MergeVolumes, .. } => "merge volumes",
-            Work::Finish { step, .. } => step.name(),
-            Work::GiveUp { .. } => "give up",
-        }
-    }
-
-    /// The instructions that it is about, if it is about any.
-    pub fn span(&self) -> Option<Span> {
-        match self {
-            Work::Replay { span, .. } | Work::Sweep { span, .. } => Some(*span),
-            Work::Scouting { step: ScoutStep::Scout(order), .. } => Some(order.span),
-            Work::Epochs { epochs, .. } => {
-                let start = epochs.iter().map(|epoch| epoch.span.start).min()?;
-                Some(Span { start, end: epochs.iter().map(|epoch| epoch.span.end).max()? })
-            }
-            _ => None,
-        }
-    }
-
-    /// Every file of which it reads all or some, on whichever node. Each comes with the index of an
-    /// item if only that is read.
-    pub fn reads(&self) -> impl Iterator<Item = (Stored, Option<u32>)> {
-        let (epochs, blobs): (&[EpochInput], &[Blob]) = match self {
-            Work::Epochs { epochs, carried, .. } => (epochs, carried.as_slice()),
-            Work::Sweep { frontier, .. } => (&[], frontier.as_slice()),
-            Work::Merge { sources: blobs }
-            | Work::Bookmark { findings: blobs, .. }
-            | Work::Assemble { findings: blobs }
-            | Work::Save { files: blobs }
-            | Work::Scouting { inputs: blobs, .. }
-            | Work::Finish { inputs: blobs, .. } => (&[], blobs),
-            Work::Replay { .. }
-            | Work::Read { .. }
-            | Work::Inspect { .. }
-            | Work::Follow { .. }
-            | Work::GiveUp { .. } => (&[], &[]),
-        };
-        let frontier =
-            if let Work::Bookmark { frontier, .. } = self { Some(frontier) } else { None };
-        let blobs =
-            blobs.iter().chain(frontier).chain(epochs.iter().flat_map(|epoch| &epoch.blobs));
-        let summaries = epochs.iter().filter_map(|epoch| Some((epoch.summary?, None)));
-        summaries.chain(blobs.filter_map(|blob| match *blob {
-            Blob::Inline(_) | Blob::Saved(..) => None,
-            Blob::Stored(file) => Some((file, None)),
-            Blob::Item(file, index) => Some((file, Some(index))),
-        }))
-    }
-
-    pub fn files(&self) -> Vec<Stored> {
-        self.reads().map(|(file, _)| file).collect()
-    }
-
-    pub(crate) fn mention(&self, nodes: &mut BTreeSet<NodeId>) {
-        nodes.extend(self.files().iter().map(|file| file.node));
+    pub(crate) fn logs_in_bulk(&self) -> bool {
+        self.profile.footprint == Footprint::Logging
     }
 }
 
@@ -301,7 +232,7 @@ impl Blob {
     }
 
     /// One item of this bundle. If there is no such item, the task that reads it fails.
-    pub(crate) fn item(&self, index: usize) -> Blob {
+    pub fn item(&self, index: usize) -> Blob {
         let index = index as u32;
         match self {
             Blob::Inline(bytes) => {
@@ -328,5 +259,12 @@ impl Output {
 impl From<Failure> for TaskError {
     fn from(failure: Failure) -> TaskError {
         TaskError::Failed(failure)
+    }
+}
+
+/// All that a task writes goes to its node's disk.
+impl From<std::io::Error> for TaskError {
+    fn from(error: std::io::Error) -> TaskError {
+        Failure::OverBudget(format!("its files cannot be written: {error}")).into()
     }
 }

@@ -15,7 +15,7 @@ pub struct QueryId(pub u128);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct UserId(pub u64);
 
-/// One submission of a query, by one client. All who want a series linked use the same one.
+/// One submission of a query, by one client. All clients of a [joint](crate::JobSpec::is_joint) job use the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId {
     pub query: QueryId,
@@ -30,14 +30,14 @@ pub struct ExecutorId(pub u64);
 /// A count of ticks. A node that was paused has not ticked, so on waking it does not take
 /// everybody else for dead; and no jump of a clock can reach the scheduler.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Tick(pub(crate) u64);
+pub struct Tick(pub(crate) u64);
 
 impl Tick {
-    pub(crate) fn since(self, earlier: Tick) -> u64 {
+    pub fn since(self, earlier: Tick) -> u64 {
         self.0.saturating_sub(earlier.0)
     }
 
-    pub(crate) fn after(self, ticks: u64) -> Tick {
+    pub fn after(self, ticks: u64) -> Tick {
         Tick(self.0 + ticks)
     }
 }

@@ -1,6 +1,7 @@
 //! How much one task may leave with its node. No more is allowed than honest work could take.
 
-use contrail_scheduler::{Failure, Grant, Output, TaskError};
+use contrail_plans::Grant;
+use contrail_scheduler::{Failure, Output, TaskError};
 
 /// What a task has handed over so far, in bytes.
 #[derive(Debug, Default)]

@@ -18,6 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use contrail_executor::Executor;
+use contrail_plans::make_plan;
 use contrail_scheduler::{
     Effect, Event, ExecutorId, JobId, Limits, Message, NodeId, Peer, QueryId, Series,
     SeriesPlanners, Stored, TICK, TaskError, TaskId,
@@ -128,7 +129,7 @@ impl Driver {
                 .clamp(UNREAD_TEXT_BYTES_MIN, UNREAD_TEXT_BYTES_MAX),
             ..Limits::new(config.cores.max(1), config.cores_per_query.max(1), config.cache_bytes)
         };
-        let mut peer = Peer::new(id, limits);
+        let mut peer = Peer::new(id, limits, make_plan);
         files
             .recover()?
             .into_iter()
@@ -167,7 +168,7 @@ impl Driver {
         });
         driver.measure_disk();
         let weak = Arc::downgrade(&driver);
-        planner_thread::spawn(weak.clone(), SeriesPlanners::new(id, limits), news)?;
+        planner_thread::spawn(weak.clone(), SeriesPlanners::new(id, limits, make_plan), news)?;
         thread::Builder::new().name("scheduler".into()).spawn(move || feed(&weak, &messages))?;
         Ok(driver)
     }

@@ -100,7 +100,7 @@ impl Inspection for LookUpExpiredSources {
         let first_kept = Position(recording.start().input_bytes);
         let finding = draws_on_expired(&manifest, sinks, first_kept, site.host.objects());
         failure?;
-        site.report(&finding.map_err(|error| InspectionError(error.into()))?)
+        site.report(&finding.map_err(InspectionError::of)?)
     }
 }
 

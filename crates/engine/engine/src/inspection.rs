@@ -14,9 +14,10 @@ use contrail_graph::{
     read::{Holders, Route, holders, route},
 };
 use contrail_machine::{InstructionCount, Memory, Position, Span};
+use contrail_plans::{Host, OutputKind, WorkError, read_manifest};
 use contrail_query::Policy;
 use contrail_recording::{Recording, RecordingId, Replay};
-use contrail_scheduler::{Admission, Failure, Host, OutputKind, QueryId, TaskError, read_manifest};
+use contrail_scheduler::{Admission, Failure, QueryId, TaskError};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 
 use crate::{
@@ -187,8 +188,9 @@ impl<I: Inspection> Site<'_, I> {
         ends: [Position; 2],
     ) -> Result<Route, InspectionError> {
         let objects = self.host.objects();
-        let manifest = read_manifest(manifest, manifest_bytes, objects).map_err(InspectionError)?;
-        route(&manifest, ends, objects).map_err(|error| InspectionError(error.into()))
+        let manifest =
+            read_manifest(manifest, manifest_bytes, objects).map_err(InspectionError::of)?;
+        route(&manifest, ends, objects).map_err(InspectionError::of)
     }
 
     /// What holds the value at the start of one span of that route.
@@ -200,8 +202,9 @@ impl<I: Inspection> Site<'_, I> {
         span: usize,
     ) -> Result<Option<Vec<Holders>>, InspectionError> {
         let objects = self.host.objects();
-        let manifest = read_manifest(manifest, manifest_bytes, objects).map_err(InspectionError)?;
-        holders(&manifest, ends, span, objects).map_err(|error| InspectionError(error.into()))
+        let manifest =
+            read_manifest(manifest, manifest_bytes, objects).map_err(InspectionError::of)?;
+        holders(&manifest, ends, span, objects).map_err(InspectionError::of)
     }
 
     pub fn report(&mut self, finding: &I::Finding) -> Result<(), InspectionError> {
@@ -277,9 +280,15 @@ impl From<contrail_recording::Error> for InspectionError {
     }
 }
 
+impl InspectionError {
+    pub(crate) fn of(error: impl Into<WorkError>) -> InspectionError {
+        InspectionError(error.into().0)
+    }
+}
+
 impl From<contrail_scout::Error> for InspectionError {
     fn from(error: contrail_scout::Error) -> InspectionError {
-        InspectionError(error.into())
+        InspectionError::of(error)
     }
 }
 

@@ -5,9 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use contrail_graph::read;
 use contrail_machine::{InstructionCount, Span};
+use contrail_plans::{Extent, Job, Method};
 use contrail_query::{Grain, Observed, Policy, Query, Selector};
 use contrail_recording::{Lineage, Recording, RecordingId, Side};
-use contrail_scheduler::{Extent, Failure, Job, Layout, Method, Series};
+use contrail_scheduler::{Failure, Layout, Series};
 
 use crate::{
     Asker, Config, Source, driver::Driver, failure, graphs::Lookup, seeds, stream::Followed,

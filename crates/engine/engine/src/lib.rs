@@ -49,13 +49,15 @@ pub use contrail_graph::{
     read::{Route, Stay},
 };
 pub use contrail_jit::{is_native_code_off, turn_native_code_off};
+pub use contrail_plans::{Choice, Leg, PlanStatus};
+use contrail_plans::{Method, Scouting};
 use contrail_query::{Policy, Query};
 use contrail_recording::{Lineage, Recording, RecordingId};
+use contrail_scheduler::Message;
 pub use contrail_scheduler::{
-    Admission, BlobId, Choice, Class, EpochView, Failure, Leg, Load, Member, NodeId, NodeSize,
-    Preference, Progress, QueryId, StoreAccess, UserId,
+    Admission, BlobId, Class, EpochView, Failure, Load, Member, NodeId, NodeSize, Preference,
+    Progress, QueryId, StoreAccess, UserId,
 };
-use contrail_scheduler::{Message, Method, Scouting};
 use object_store::ObjectStore;
 
 pub use crate::{

@@ -8,10 +8,8 @@ use bytes::Bytes;
 use contrail_executor::Frame;
 use contrail_graph::Read;
 use contrail_machine::{InstructionCount, Span};
-use contrail_scheduler::{
-    Blob, BlobId, Job, LinkOutcome, OutputKind, Position, Saved, Stored, Task, TaskError,
-    stream::FollowerCall,
-};
+use contrail_plans::{Job, LinkOutcome, OutputKind, Task, stream::FollowerCall};
+use contrail_scheduler::{Blob, BlobId, Position, Saved, Stored, TaskError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::files::Stamp;

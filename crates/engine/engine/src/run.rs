@@ -7,14 +7,15 @@ use std::{
 };
 
 use bytes::Bytes;
+use contrail_plans::{Choice, Job, PlanStatus};
 use contrail_query::{
     Policy,
     sets::{Block, Cursor, Malformed},
 };
 use contrail_recording::RecordingId;
 use contrail_scheduler::{
-    Admission, Answer, Blob, Choice, Class, EpochView, Failure, Job, JobId, Part, Progress,
-    QueryId, Stored, TICK, TaskError, TraceEntry, UserId,
+    Admission, Answer, Blob, Class, EpochView, Failure, JobId, Part, Progress, QueryId, Stored,
+    TICK, TaskError, TraceEntry, UserId,
 };
 use futures::TryStreamExt;
 use tokio::{
@@ -175,7 +176,7 @@ impl Run {
     /// while scouts answer for far less than a link costs. If there is one, the run keeps its replays going until
     /// it is dropped, so that a link can inherit them.
     pub fn missing_graph(&self) -> Option<RecordingId> {
-        let Progress { choice, has_earned_link, .. } = self.monitor.progress();
+        let PlanStatus { choice, has_earned_link } = PlanStatus::of(&self.monitor.progress());
         self.prepared.as_ref()?.unlinked.filter(|_| choice.is_none() || has_earned_link)
     }
 
@@ -183,7 +184,7 @@ impl Run {
     pub fn share(&self) -> f64 {
         let progress = self.monitor.progress();
         let is_cold = progress.instructions_replayed < progress.instructions
-            && progress.choice.is_none_or(Choice::uses_summaries);
+            && PlanStatus::of(&progress).choice.is_none_or(Choice::uses_summaries);
         progress.class.map_or(0.0, |class: Class| class.share(is_cold))
     }
 
@@ -235,7 +236,7 @@ impl Run {
             if wakers.keys().any(|job| job.query == link) {
                 return Err(Failure::Busy);
             }
-            let id = peer.submit(link, Arc::new(job), admission, 0);
+            let id = peer.submit(link, Arc::new(job.into_spec()), admission, 0);
             wakers.insert(id, run.wake.clone());
             Ok(id)
         })?);
@@ -296,9 +297,9 @@ impl Run {
     fn submit(&mut self, mut job: Job) {
         self.release();
         (job.attempt, job.user) = (self.attempt, self.user);
-        let reads_graph = job.reads_graph();
+        let (reads_graph, spec) = (job.reads_graph(), Arc::new(job.into_spec()));
         self.job = Some(self.driver.with_peer(|peer| {
-            let id = peer.submit(self.query, Arc::new(job), self.admission, self.bytes_taken);
+            let id = peer.submit(self.query, spec, self.admission, self.bytes_taken);
             lock(&self.driver.wakers).insert(id, self.wake.clone());
             id
         }));

@@ -1,9 +1,10 @@
 //! Whether scouts can answer a query, and where their pass begins.
 
 use contrail_machine::Span;
+use contrail_plans::{Extent, Job, Method, Scouting};
 use contrail_query::Selector;
 use contrail_recording::{Recording, Side};
-use contrail_scheduler::{Extent, Failure, Job, Method, Scouting};
+use contrail_scheduler::Failure;
 use contrail_scout::Tuning;
 
 use crate::failure;

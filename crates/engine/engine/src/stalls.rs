@@ -7,7 +7,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use contrail_machine::Span;
-use contrail_scheduler::{Grant, QueryId};
+use contrail_plans::Grant;
+use contrail_scheduler::QueryId;
 
 /// The work that has lately stalled on this node, the newest last.
 #[derive(Debug, Default)]

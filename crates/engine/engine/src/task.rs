@@ -17,10 +17,11 @@ use std::{
 use bytes::Bytes;
 use contrail_executor::{Executor, Exit};
 use contrail_machine::{InstructionCount, Span};
+use contrail_plans::{DueOutputs, Duty, Grant, OutputKind, Work, decode_grant};
 use contrail_recording::{InBulk, MANIFEST_NAME, REQUESTS_TO_A_STORE, RecordingId};
 use contrail_scheduler::{
-    Blob, BlobId, DueOutputs, Duty, Failure, Grant, Output, OutputKind, Phase, Position, Stored,
-    TICK, TaskError, Work, policy::SHORT_TRIAL_COST,
+    Blob, BlobId, Failure, Output, Phase, Position, ReplayOrder, Stored, TICK, TaskError,
+    policy::SHORT_TRIAL_COST,
 };
 use futures::{
     FutureExt, Stream, StreamExt, TryStreamExt,
@@ -116,23 +117,27 @@ const STALLED: &str = "an executor has stalled";
 
 pub(crate) async fn run(
     driver: Arc<Driver>,
-    grant: Grant,
+    grant: contrail_scheduler::Grant,
     idle: Option<Idle>,
     mut controls: mpsc::UnboundedReceiver<Control>,
 ) {
     let (id, executor_id, run) = (grant.id, grant.executor, grant.job.series.run);
-    let executor = match idle {
-        Some(idle) if idle.run == run => Ok(idle.executor),
-        Some(Idle { executor, .. }) => {
-            executor.kill();
-            // Its memory is part of this task's reservation.
-            _ = timeout(EXIT_TIMEOUT, executor.exit()).await;
-            start_executor(&driver, &grant).await
-        }
-        None => start_executor(&driver, &grant).await,
+    let begin = async {
+        let grant = decode_grant(grant)?;
+        let executor = match idle {
+            Some(idle) if idle.run == run => idle.executor,
+            Some(Idle { executor, .. }) => {
+                executor.kill();
+                // Its memory is part of this task's reservation.
+                _ = timeout(EXIT_TIMEOUT, executor.exit()).await;
+                start_executor(&driver, &grant).await?
+            }
+            None => start_executor(&driver, &grant).await?,
+        };
+        Ok::<_, Failure>(Session::new(driver.clone(), grant, executor))
     };
-    let (outcome, survivor) = match executor {
-        Ok(executor) => Session::new(driver.clone(), grant, executor).run(&mut controls).await,
+    let (outcome, survivor) = match begin.await {
+        Ok(session) => session.run(&mut controls).await,
         Err(failure) => (Err(failure.into()), None),
     };
     let retained_bytes = survivor.as_ref().map(|executor| executor.usage().resident_bytes);
@@ -418,7 +423,7 @@ impl Session {
     /// The scheduler relies on these without checking them again.
     fn is_possible(&mut self, message: &FromExecutor, payload: &[u8]) -> bool {
         let work = &self.grant.task.work;
-        let may_seal = matches!(work, Work::Replay { bytes_max, .. } if self.sealed_bytes < (*bytes_max).max(1));
+        let may_seal = matches!(work, Work::Replay(ReplayOrder { bytes_max, .. }) if self.sealed_bytes < (*bytes_max).max(1));
         match *message {
             FromExecutor::Verified(id, _) => work.files().iter().any(|file| file.id == id),
             FromExecutor::Position(nonce, Position { at, end, .. }) if nonce == self.nonce => {
@@ -574,7 +579,7 @@ impl Session {
             }
             Call::AwaitFrontier => {
                 self.frontier_call = Some(number);
-                driver.with_peer(|peer| peer.task_awaits_frontier(self.grant.id));
+                driver.with_peer(|peer| peer.task_awaits_handover(self.grant.id));
             }
             Call::ReadRecording { name, in_bulk } => {
                 let (recording, followed) = (self.recording.clone(), desk().map(|it| it.length()));
@@ -652,7 +657,7 @@ async fn gather_inputs(
     grant: &Grant,
 ) -> Result<(Option<Objects>, Inputs), TaskError> {
     let recording = match grant.task.work {
-        Work::Replay { recording, .. } => Some(recording),
+        Work::Replay(ReplayOrder { recording, .. }) => Some(recording),
         // Its length may expire while it waits.
         Work::Follow { duty: Duty::MergeVolumes, .. } => None,
         Work::Inspect { .. } | Work::Follow { .. } | Work::Scouting { .. } | Work::Sweep { .. } => {

@@ -13,13 +13,12 @@ use std::{
 
 use contrail_executor::{Channel, Frame};
 use contrail_machine::{InstructionCount, Span};
+use contrail_plans::{Method, OutputKind, Work};
 use contrail_query::{Policy, Query, Range, Selector, Term, sets};
 use contrail_recording::{
     Lineage, Options, Recording, RecordingId, TrafficReader, record_in_memory,
 };
-use contrail_scheduler::{
-    BlobId, Failure, Method, OutputKind, Phase, Position, TICK, TaskError, Work,
-};
+use contrail_scheduler::{BlobId, Failure, Phase, Position, TICK, TaskError};
 use contrail_testkit::Guest;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use tokio::sync::Notify;

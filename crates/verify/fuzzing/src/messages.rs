@@ -6,6 +6,7 @@
 
 use std::{collections::VecDeque, rc::Rc, sync::Arc};
 
+use contrail_plans::{decode_grant, make_plan};
 use contrail_query::Policy;
 use contrail_scheduler::{
     Admission, Answer, Effect, JobId, Limits, Member, Message, NodeId, Peer, QueryId,
@@ -81,15 +82,15 @@ pub(crate) fn samples() -> Vec<Vec<u8>> {
 impl Node {
     fn new(id: NodeId, strategy: u8) -> Node {
         let limits = Limits::new(2, 800, u64::MAX);
-        let mut peer = Peer::new(id, limits);
+        let mut peer = Peer::new(id, limits, make_plan);
         peer.set_members(NODES.map(|id| Member { id, cores: 2 }).into(), &[]);
         let job = QUESTIONS.with(|all| all[usize::from(strategy) % all.len()].job.clone());
-        let job = peer.submit(QueryId(id.0.into()), Arc::new(job), Admission::Ask, 0);
+        let job = peer.submit(QueryId(id.0.into()), Arc::new(job.into_spec()), Admission::Ask, 0);
         // Outputs travel in the messages, where they too can be changed.
         Node {
             id,
             peer,
-            planners: SeriesPlanners::new(id, limits),
+            planners: SeriesPlanners::new(id, limits, make_plan),
             job,
             disk: Disk::new(id, Sizes { part_bytes: 64, inline_bytes_max: usize::MAX }),
         }
@@ -118,13 +119,14 @@ impl Node {
                 Some(Effect::Send(to, message)) if to == self.id => self.receive(to, message),
                 Some(Effect::Send(_, message)) => sent.push(message),
                 Some(Effect::Start(grant)) => {
+                    let (id, grant) = (grant.id, decode_grant(grant));
                     let outcome =
-                        SUBJECT.with(|subject| self.disk.run(subject, &grant)).map(|outputs| {
+                        SUBJECT.with(|subject| self.disk.run(subject, &grant?)).map(|outputs| {
                             outputs
                                 .into_iter()
-                                .for_each(|output| self.peer.task_emitted(grant.id, output));
+                                .for_each(|output| self.peer.task_emitted(id, output));
                         });
-                    self.peer.task_ended(grant.id, outcome, Some(0));
+                    self.peer.task_ended(id, outcome, Some(0));
                 }
                 Some(Effect::Wake(job)) => {
                     if let Ok(Answer::Parts(parts)) = self.peer.answer(job) {

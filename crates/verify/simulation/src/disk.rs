@@ -11,9 +11,12 @@ use std::{
 use bytes::Bytes;
 use contrail_graph::{InMemory, Objects, link::stream::Replay};
 use contrail_machine::{InstructionCount, Machine, Memory, Span, World};
+use contrail_plans::{
+    BlockInterval, Grant, Helpers, Host, InTurn, LinkOutcome, OutputKind, ScoutKit, Sweeper, Work,
+    WorkError, execute,
+};
 use contrail_scheduler::{
-    Blob, BlobId, BlockInterval, Failure, Grant, Helpers, Host, InTurn, LinkOutcome, NodeId,
-    Output, OutputKind, Saved, ScoutKit, Series, Stored, Sweeper, TaskError, Work, bundle, execute,
+    Blob, BlobId, Failure, NodeId, Output, ReplayOrder, Saved, Series, Stored, TaskError, bundle,
 };
 use contrail_summary::{EventTooLarge, Logger, Summary};
 use contrail_testkit::TrafficWorld;
@@ -74,7 +77,7 @@ pub(crate) struct GuestReplay {
     world: TrafficWorld,
 }
 
-pub(crate) struct ReplayError(TaskError);
+pub(crate) struct ReplayError(WorkError);
 
 struct TaskHost<'a> {
     grant: &'a Grant,
@@ -125,7 +128,7 @@ impl Disk {
             return Err(Failure::Unavailable("a sweep cannot be done at once".into()).into());
         } else if let Some(span) = logged {
             let mut ends = BTreeSet::from([span.start, span.end]);
-            if let Work::Replay { cuts, .. } = &grant.task.work {
+            if let Work::Replay(ReplayOrder { cuts, .. }) = &grant.task.work {
                 ends.extend(cuts.iter().filter(|cut| (span.start..span.end).contains(cut)));
             }
             return Ok(self.seal(subject, grant.job.series, &Vec::from_iter(ends), 1));
@@ -205,7 +208,7 @@ impl Disk {
             })
         });
         MEMORY.set(Some(machine.memory));
-        (interval, host.products.take())
+        (interval.map_err(TaskError::from), host.products.take())
     }
 
     /// The second half. `copy` is the frontier's file, if it is in one.
@@ -293,7 +296,7 @@ pub(crate) fn replaying<T>(
     subject: &Subject,
     moment: InstructionCount,
     act: impl FnOnce(&mut GuestReplay) -> Result<T, ReplayError>,
-) -> Result<T, TaskError> {
+) -> Result<T, WorkError> {
     let guest = &subject.guest;
     let (mut machine, mut world) =
         MEMORY.take().map_or_else(|| guest.start(), |memory| guest.start_in(memory));

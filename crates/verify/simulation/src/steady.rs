@@ -4,9 +4,10 @@
 
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
+use contrail_plans::LinkOutcome;
 use contrail_query::Policy;
 use contrail_scheduler::{
-    Admission, Failure, Limits, LinkOutcome, NodeId, Progress, QueryId, tuning::RESERVATION_MIN,
+    Admission, Failure, Limits, NodeId, Progress, QueryId, tuning::RESERVATION_MIN,
 };
 use rand::{Rng, seq::IndexedRandom};
 

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 
 use contrail_machine::{Event, InstructionCount, Span};
+use contrail_plans::{Extent, Job, Method, STRANDS_MAX, Scouting};
 use contrail_query::{Policy, Query, Range, Row, Selector, Term, canonical_text};
-use contrail_scheduler::{Extent, Job, Layout, Method, STRANDS_MAX, Scouting, Series};
+use contrail_scheduler::{Layout, Series};
 use contrail_scout::Tuning;
 use contrail_testkit::{Guest, History, random_query, scatter_elf};
 use rand::{Rng, rngs::StdRng};

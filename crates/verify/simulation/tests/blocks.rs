@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use contrail_plans::{Choice, PlanStatus};
 use contrail_query::Policy;
-use contrail_scheduler::{Choice, Limits, NodeId, QueryId};
+use contrail_scheduler::{Limits, NodeId, QueryId};
 use contrail_simulation::{Cluster, Fault, Strategy, Subject, blocks_storm, run_seeds};
 use contrail_testkit::open_bug;
 use rand::seq::IndexedRandom;
@@ -54,7 +55,7 @@ fn a_pass_over_blocks_keeps_its_chain_busy_and_holds_only_the_cores_that_feed_it
         let (mut cluster, query) = start(0, strategy, 2);
         cluster.run_for(Duration::from_secs(30));
         let progress = cluster.progress(query).unwrap();
-        assert_eq!(progress.choice, Some(Choice::BlocksForLackOfDisk));
+        assert_eq!(PlanStatus::of(&progress).choice, Some(Choice::BlocksForLackOfDisk));
         assert!((4..=10).contains(&progress.tasks), "{progress:?}");
         cluster.await_endings(LIMIT);
         let (wait, chain) = (cluster.wait(query).unwrap(), cluster.pace.step * INTERVALS as u32);

@@ -8,8 +8,9 @@ use std::{
 };
 
 use contrail_machine::InstructionCount;
+use contrail_plans::LinkOutcome;
 use contrail_query::Policy;
-use contrail_scheduler::{Admission, Event, Failure, Limits, LinkOutcome, NodeId, QueryId, TICK};
+use contrail_scheduler::{Admission, Event, Failure, Limits, NodeId, QueryId, TICK};
 use contrail_simulation::{
     Cluster, Cut, Ending, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm,
     run_seeds, storm,

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use contrail_plans::{Choice, PlanStatus};
 use contrail_query::Policy;
-use contrail_scheduler::{Choice, Class, Limits, NodeId, Progress, QueryId};
+use contrail_scheduler::{Class, Limits, NodeId, Progress, QueryId};
 use contrail_simulation::{
     Cluster, Ending, Fault, Question, Sizes, Strategy, Subject, scouted_storm,
 };
@@ -70,11 +71,11 @@ fn scouts_earn_a_link_once_they_have_cost_a_tenth_of_one_whichever_nodes_were_as
     let mut spent = Duration::ZERO;
     for &node in nodes.iter().cycle() {
         let progress = answer(&mut cluster, node, &question);
-        assert_eq!(progress.choice, Some(Choice::Scouts));
+        assert_eq!(PlanStatus::of(&progress).choice, Some(Choice::Scouts));
         spent += progress.cpu;
         // A link costs two replays.
         let part = spent.div_duration_f64(2 * DEADLINE);
-        if progress.has_earned_link {
+        if PlanStatus::of(&progress).has_earned_link {
             return assert!(part >= 0.1, "{spent:?}");
         }
         assert!(part < 0.1, "{spent:?}");
@@ -90,7 +91,7 @@ fn a_lost_node_costs_scouts_only_a_few_seconds() {
         cluster.run_for(Duration::from_millis(100));
         victim.into_iter().for_each(|victim| cluster.strike(Fault::Crash(nodes[victim])));
         cluster.await_endings(DEADLINE);
-        assert_eq!(cluster.last_progress(query).choice, Some(Choice::Scouts));
+        assert_eq!(PlanStatus::of(&cluster.last_progress(query)).choice, Some(Choice::Scouts));
         cluster.wait(query).unwrap()
     };
     let usual = wait_with(None);
@@ -108,7 +109,10 @@ fn a_dense_flow_keeps_its_replays_when_it_is_taken_over() {
         cluster.pace.step = Duration::from_millis(1);
         let query = cluster.submit(nodes[0], &question);
         cluster.run_for(Duration::from_secs(50));
-        assert_eq!(cluster.progress(query).unwrap().choice, Some(Choice::SummariesForDenseFlow));
+        assert_eq!(
+            PlanStatus::of(&cluster.progress(query).unwrap()).choice,
+            Some(Choice::SummariesForDenseFlow)
+        );
         if is_taken_over {
             cluster.take_over(query, nodes[1]);
         }
@@ -144,7 +148,7 @@ fn check_scouts_go_on(sizes: Sizes) {
             cluster.take_over(query, nodes[1]);
         }
         cluster.await_endings(DEADLINE);
-        assert_eq!(cluster.last_progress(query).choice, Some(Choice::Scouts));
+        assert_eq!(PlanStatus::of(&cluster.last_progress(query)).choice, Some(Choice::Scouts));
         cluster.wait(query).unwrap()
     };
     let usual = wait_with(None);
@@ -181,7 +185,10 @@ fn a_scouting_query_that_loses_its_planner_is_not_demoted_for_anothers_replays()
     let coordinator = nodes.into_iter().find(|&node| node != planner).unwrap();
     let query = cluster.submit(coordinator, &narrow);
     let before = await_progress(&mut cluster, query, |it| it.tasks > 0);
-    assert_eq!((before.choice, before.class), (Some(Choice::Scouts), Some(Class::Interactive)));
+    assert_eq!(
+        (PlanStatus::of(&before).choice, before.class),
+        (Some(Choice::Scouts), Some(Class::Interactive))
+    );
     cluster.strike(Fault::Crash(planner));
     cluster.run_for(Duration::from_secs(3));
     assert_ne!(cluster.planner(query), Some(planner));

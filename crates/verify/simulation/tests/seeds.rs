@@ -74,7 +74,7 @@ fn every_promise_holds_in_a_storm_whose_narrow_queries_stream_blocks() {
     assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- blocks-storm --seed SEED");
     for reached in [
         "an earlier attempt has swept part of the run",
-        "bookmarks",
+        "passes saved",
         "handovers lost",
         "intervals swept",
         "intervals too dense",

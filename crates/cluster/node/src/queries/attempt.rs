@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use contrail_answers::{Answer, INLINE_BYTES_MAX, PartMemory, Reader};
 use contrail_api::{AnswerSummary, ApiError, Held, Note, Progress, Warmth};
-use contrail_engine::Monitor;
+use contrail_engine::{Monitor, PlanStatus};
 use contrail_etcd::Lease;
 use contrail_peers::Piece;
 use tokio::sync::{Notify, watch};
@@ -363,8 +363,8 @@ fn describe_progress(engine: &contrail_engine::Progress, elapsed: Duration) -> P
         answer_bytes: 0.into(),
         warmth,
         class: engine.class.map(|class| class.name().into()),
-        method: engine.choice.map(|choice| choice.method().into()),
-        method_reason: engine.choice.map(|choice| choice.reason().into()),
+        method: PlanStatus::of(engine).choice.map(|choice| choice.method().into()),
+        method_reason: PlanStatus::of(engine).choice.map(|choice| choice.reason().into()),
         held: Held {
             tasks: engine.tasks as u32,
             memory_bytes: engine.memory_bytes.into(),

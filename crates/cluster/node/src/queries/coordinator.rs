@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use contrail_answers::{Answer, Beginning, INLINE_BYTES_MAX, PartStore, Writer};
 use contrail_api::{AnswerSummary, ApiError, ErrorCode};
-use contrail_engine::{QueryId, Run};
+use contrail_engine::{PlanStatus, QueryId, Run};
 use futures::FutureExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
@@ -218,8 +218,11 @@ impl Coordinator {
     async fn keep_saving_beginning(&self, answer: &Answer, inherited: Option<u64>) {
         loop {
             sleep(BEGINNING_INTERVAL).await;
-            let choice = self.attempt.monitor().and_then(|monitor| monitor.progress().choice);
-            // Their bookmarks save more, and serve only a successor that asks the very same query.
+            let choice = self
+                .attempt
+                .monitor()
+                .and_then(|monitor| PlanStatus::of(&monitor.progress()).choice);
+            // Their savepoints save more, and serve only a successor that asks the very same query.
             if choice.is_none_or(|choice| !choice.uses_blocks()) {
                 _ = Beginning::save(answer, inherited).await;
             }

@@ -8,17 +8,10 @@ use super::{
     workers::{State, View, Workers},
 };
 use crate::{
-    Failure, NodeId, NodeSize, StoreAccess,
+    Failure, NodeId, NodeSize, Resource, StoreAccess,
     tuning::{LARGER_DISK_FACTOR, LARGER_WORKER_AWAITED, SUSPECT_AFTER},
     units::Tick,
 };
-
-/// What a job has run out of.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Resource {
-    Memory,
-    Disk,
-}
 
 /// Whether a node that is away has more of a resource than any worker at hand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -23,10 +23,10 @@ impl Planner {
         }
         let Votes { voters, in_favour, against, undecided } = self.count_votes(id, context);
         let job = self.jobs.get_mut(&id).expect("it is listed");
-        let has_ended = job.dataflow.is_on_trial && job.dataflow.parts().1.is_some();
+        let has_ended = job.is_on_trial && job.plan().answer().bytes.is_some();
         let (class, workers) = (job.standing.class, self.workers.live().count());
         if job.is_granted || has_ended || 2 * in_favour >= voters.max(1) {
-            (job.phase, job.dataflow.is_on_trial) = (JobPhase::Running, false);
+            (job.phase, job.is_on_trial) = (JobPhase::Running, false);
             (job.must_plan, job.must_report, job.progress) = (true, true, None);
             self.must_place = true;
             self.workers.events.push((id, Event::Admitted { class, workers }));
@@ -35,17 +35,17 @@ impl Planner {
                 self.adopt_replays(worker, context);
             }
         } else if 2 * against > voters {
-            self.end_job(id, Failure::Busy, Event::Refused { class });
+            self.end_job(id, Failure::Busy, Event::Refused { class }, context);
         } else if job.phase == JobPhase::Asking
             && 2 * (undecided + against) > voters
             && job.standing.may_be_tried(&job.job)
         {
-            (job.phase, job.dataflow.is_on_trial, job.must_plan) = (JobPhase::Running, true, true);
+            (job.phase, job.is_on_trial, job.must_plan) = (JobPhase::Running, true, true);
         }
     }
 
     /// Gives the job a ticket above all that its workers have seen. Returns false while too few have reported.
-    fn begin_asking(&mut self, id: JobId, context: &Context) -> bool {
+    fn begin_asking(&mut self, id: JobId, context: &mut Context) -> bool {
         let has_worker = self.workers.views[&context.id].state != State::New
             && self.workers.live().next().is_some();
         let is_warm = self.has_summaries() && self.unsealed_instructions(id) == 0;
@@ -53,7 +53,7 @@ impl Planner {
         if !has_worker || (needs_survey && !self.is_surveyed(context)) {
             return false;
         }
-        self.choose_method(id, context);
+        self.with_plan(id, context, |plan, it| plan.revise(it));
         self.update_standing(id, context);
         let seen = self.workers.live().map(|(_, view)| view.capacity.last_ticket);
         let last_ticket = seen.chain(self.jobs.values().map(|job| job.standing.ticket)).max();
@@ -87,7 +87,7 @@ impl JobEntry {
     pub(super) fn awaits_admission(&self) -> bool {
         match self.phase {
             JobPhase::Surveying | JobPhase::Asking => true,
-            JobPhase::Running => self.dataflow.is_on_trial,
+            JobPhase::Running => self.is_on_trial,
             JobPhase::Failed(_) => false,
         }
     }

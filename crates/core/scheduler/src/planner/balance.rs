@@ -199,7 +199,7 @@ impl Planner {
         runners.retain(|runner| {
             let assignment = &self.workers.assignments[&runner.task];
             let job = &self.jobs[&assignment.job];
-            let is_repeated = job.dataflow.epochs_to_repeat(runner.rest).next().is_some();
+            let is_repeated = !job.plan().epochs_to_repeat(runner.rest).is_empty();
             !assignment.is_last_resort
                 && !self.workers.quarantine.is_suspect(assignment.subject())
                 && (!is_repeated || runner.is_on_slow_worker)

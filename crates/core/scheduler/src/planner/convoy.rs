@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use contrail_machine::Span;
 
 use super::{JobEntry, Planner};
-use crate::{JobId, stage::Direction, tuning::COME_TOGETHER_WITHIN};
+use crate::{Direction, JobId, tuning::COME_TOGETHER_WITHIN};
 
 impl Planner {
     /// The running jobs, in the order in which their epochs are replayed.
@@ -47,7 +47,7 @@ impl JobEntry {
             && self.standing.level <= leader.standing.level.saturating_add(1)
             && !self.waits_for_reader();
         let (&(own, direction), &(ahead, leaders_direction)) =
-            (self.dataflow.wants.first()?, leader.dataflow.wants.first()?);
+            (self.wants.first()?, leader.wants.first()?);
         let lag = match direction {
             Direction::Forward => Span { start: own.start, end: ahead.start },
             Direction::Backward => Span { start: ahead.end, end: own.end },

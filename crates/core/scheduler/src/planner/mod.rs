@@ -9,47 +9,51 @@ mod admission;
 mod balance;
 mod convoy;
 mod cutter;
-mod dataflow;
+
 mod losses;
-mod method;
+
 mod placement;
+mod plan_context;
 mod quarantine;
 mod reports;
+mod retries;
 mod room;
+mod savepoints;
 mod standing;
 mod status;
 mod tiling;
 mod transfers;
 mod verdicts;
-mod waypoints;
+
 mod workers;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use contrail_machine::{InstructionCount, Span};
-use contrail_scout::Course;
 
 use self::{
-    absence::Resource,
-    dataflow::Dataflow,
     losses::Losses,
-    tiling::{TileState, Tiling},
+    retries::Retries,
     transfers::Transfers,
     verdicts::{Appetite, Attempt},
     workers::{State, Workers},
 };
-pub(crate) use self::{method::ScoutingCosts, quarantine::Subject};
+pub(crate) use self::{plan_context::SeriesCosts, quarantine::Subject};
+pub use self::{
+    plan_context::{Home, JobInfo, Placement, PlacementHints, PlanContext, TaskInfo, WorkerInfo},
+    retries::RetryKey,
+    tiling::{Tile, TileState, Tiling},
+};
 use crate::{
-    Admission, Choice, Class, Event, Failure, Job, JobId, Layout, Method, NodeId, Part, Progress,
-    Series, TaskError, TraceEntry,
+    Account, Admission, AnswerParts, Class, Direction, Event, Failure, JobId, JobSpec, Layout,
+    MakePlan, NodeId, Part, Plan, Progress, Resource, Series, SummaryUse, TaskError, TraceEntry,
     context::Context,
-    message::{JobOrder, Request, Scope, Standing},
+    message::{JobOrder, KeptSavepoint, Request, Scope, Standing},
     tuning::{
-        BOOKMARK_HOLDERS, MOVES_REMEMBERED, ORPHAN_LASTS, READER_AWAITED, STANDBYS_CALLED_AFTER,
-        SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
+        EPOCHS_PLANNED_PER_TICK, MOVES_REMEMBERED, ORPHAN_LASTS, READER_AWAITED, SAVEPOINT_HOLDERS,
+        STANDBYS_CALLED_AFTER, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
     },
     units::Tick,
-    waypoint::Waypoint,
 };
 
 #[derive(Debug)]
@@ -87,15 +91,19 @@ pub(crate) struct Planner {
 #[derive(Debug)]
 struct JobEntry {
     /// Without its checkpoints, which no worker needs. The planner's own layout has them.
-    job: Arc<Job>,
+    job: Arc<JobSpec>,
     phase: JobPhase,
     /// A client has said that it was admitted earlier.
     is_granted: bool,
     standing: Standing,
-    /// `None` until the workers have been surveyed, and for a job that is no query.
-    choice: Option<Choice>,
-    /// Until its scouts are sent out. It has the job's own checkpoints, which a longer length may have let expire.
-    course: Option<Course>,
+    /// It has not been admitted yet, and so may have only one task at a time.
+    is_on_trial: bool,
+    /// `None` only during [`Planner::with_plan`].
+    plan: Option<Box<dyn Plan>>,
+    summary_use: SummaryUse,
+    /// See [`PlanContext::want_summaries`].
+    wants: Vec<(Span, Direction)>,
+    retries: Retries,
     /// The best class that it can still have. Only the measured pace of the series can improve again.
     best_class: Class,
     /// The instructions that it wants and that have no summary.
@@ -117,21 +125,19 @@ struct JobEntry {
     /// It starts nothing, and waits for a worker that has more of this.
     held_for: Option<Resource>,
     ticks_held: u64,
-    /// Its files have found no room on any worker.
-    has_filled_disks: bool,
+
     /// The planner's serial number when it came.
     arrival: u64,
-    dataflow: Dataflow,
+    /// The most of the answer's text that a client has said it has.
+    bytes_taken: u64,
     clients: BTreeMap<NodeId, Subscription>,
     /// Where the parts that can be fetched end, and the answer's length once that is known.
     answer: (Option<u64>, Option<u64>),
     is_complete: bool,
-    replay_cpu: Duration,
-    pass_cpu: Duration,
-    scout_cpu: Duration,
-    /// How far its scouts had come at the last tick, and what the next orders are to leave with the workers.
-    scouted: u64,
-    waypoint: Option<Waypoint>,
+    /// For each [`Account`].
+    cpu: [Duration; 3],
+    /// What the next orders are to leave with the workers.
+    savepoint: Option<KeptSavepoint>,
     moves_before: usize,
     trace: Vec<TraceEntry>,
     trace_start: Duration,
@@ -170,7 +176,7 @@ enum Move {
 }
 
 impl Planner {
-    pub(crate) fn new(scope: Scope, job: &Job, context: &mut Context) -> Planner {
+    pub(crate) fn new(scope: Scope, job: &JobSpec, context: &mut Context) -> Planner {
         let mut planner = Planner {
             scope,
             series: job.series,
@@ -197,16 +203,22 @@ impl Planner {
         planner
     }
 
-    pub(crate) fn avoid(&mut self, node: NodeId, now: Tick) {
-        self.workers.note_silence(node, now);
-        self.lose_worker(node, "it is dead or silent", now);
+    pub(crate) fn avoid(&mut self, node: NodeId, context: &mut Context) {
+        self.workers.note_silence(node, context.now);
+        self.lose_worker(node, "it is dead or silent", context);
     }
 
-    /// Does nothing if the job is known.
-    pub(crate) fn add_job(&mut self, id: JobId, job: &Arc<Job>, context: &mut Context) {
-        if self.jobs.contains_key(&id) {
+    /// Does nothing if the job is known, or malformed.
+    pub(crate) fn add_job(
+        &mut self,
+        id: JobId,
+        job: &Arc<JobSpec>,
+        make_plan: MakePlan,
+        context: &mut Context,
+    ) {
+        let Some(plan) = (!self.jobs.contains_key(&id)).then(|| make_plan(job)).flatten() else {
             return;
-        }
+        };
         if job.layout.instructions > self.layout.instructions {
             self.layout = job.layout.clone();
         }
@@ -220,18 +232,21 @@ impl Planner {
             self.workers.quarantine.distrust(id.client);
         }
         let standing = self.first_standing(job);
-        let course = job.course(job.layout.checkpoints.clone());
+
         let mut job = job.clone();
         if !job.layout.checkpoints.is_empty() {
             Arc::make_mut(&mut job).layout.checkpoints = Vec::new();
         }
         let entry = JobEntry {
-            job: job.clone(),
+            job,
             phase: JobPhase::Surveying,
             is_granted: false,
             standing,
-            choice: None,
-            course,
+            is_on_trial: false,
+            plan: Some(plan),
+            summary_use: SummaryUse::Required,
+            wants: Vec::new(),
+            retries: Retries::default(),
             best_class: standing.class,
             unsealed: 0,
             unsealed_max: 0,
@@ -244,17 +259,14 @@ impl Planner {
             losses: Losses::default(),
             held_for: None,
             ticks_held: 0,
-            has_filled_disks: false,
+
             arrival: context.next_serial(),
-            dataflow: Dataflow::new(id, job),
+            bytes_taken: 0,
             clients: BTreeMap::new(),
             answer: (None, None),
             is_complete: false,
-            replay_cpu: Duration::ZERO,
-            pass_cpu: Duration::ZERO,
-            scout_cpu: Duration::ZERO,
-            scouted: 0,
-            waypoint: None,
+            cpu: Default::default(),
+            savepoint: None,
             moves_before: self.moves.len(),
             trace: Vec::new(),
             trace_start: context.trace_time,
@@ -272,7 +284,7 @@ impl Planner {
         from: NodeId,
         sequence: u64,
         request: Request,
-        context: &Context,
+        context: &mut Context,
     ) -> bool {
         let Some(job) = self.jobs.get_mut(&request.id) else { return false };
         if job.clients.get(&from).is_some_and(|known| sequence <= known.last_request) {
@@ -293,8 +305,8 @@ impl Planner {
             job.losses.raise_to(job.job.attempt as usize + request.abandoned.len(), context.now);
         }
         self.workers.invite(from, context);
-        if job.job.is_link() {
-            self.workers.quarantine.link_coordinator = Some(from);
+        if job.job.is_joint {
+            self.workers.quarantine.joint_client = Some(from);
         }
         let heard_at = context.now;
         job.clients.insert(
@@ -304,15 +316,15 @@ impl Planner {
         if request.admission == Admission::Granted && job.awaits_admission() {
             (job.is_granted, job.is_inherited) = (true, !request.abandoned.is_empty());
         }
-        let has_read = request.bytes_taken > job.dataflow.bytes_delivered();
-        job.must_plan |= has_read || job.dataflow.ticks_between_plans() == 1;
+        let has_read = request.bytes_taken > job.bytes_taken;
+        job.must_plan |= has_read || job.ticks_between_plans() == 1;
         if has_read && job.answer.0.is_none_or(|end| end <= request.bytes_taken) {
             job.ticks_unread = 0;
         }
-        job.dataflow.deliver(request.bytes_taken, &mut self.workers, context);
-        job.must_report = true;
+        (job.bytes_taken, job.must_report) = (job.bytes_taken.max(request.bytes_taken), true);
+        self.with_plan(request.id, context, |plan, it| plan.deliver(it));
         match request.fetch_error {
-            Some(TaskError::Missing(file)) => self.lose_file(file),
+            Some(TaskError::Missing(file)) => self.lose_file(file, context),
             Some(TaskError::Unreachable(file)) => self.blame_delivery([from, file.node], context),
             _ => {}
         }
@@ -338,18 +350,19 @@ impl Planner {
         for worker in silent {
             context.suspect(worker);
             self.workers.note_silence(worker, now);
-            self.lose_worker(worker, "it is silent", now);
+            self.lose_worker(worker, "it is silent", context);
         }
         self.workers.readmit_if_none_is_left(now);
         for job in self.jobs.values_mut() {
             job.clients.retain(|_, client| now.since(client.heard_at) < ORPHAN_LASTS);
-            if (now.0 + job.arrival).is_multiple_of(job.dataflow.ticks_between_plans()) {
+            if (now.0 + job.arrival).is_multiple_of(job.ticks_between_plans()) {
                 (job.must_plan, job.progress) = (true, None);
             }
             job.tick_hold(&self.workers);
-            job.tick_waypoint(context);
+
             job.ticks_unread += u64::from(job.answer.0.is_some());
         }
+        self.job_ids().into_iter().for_each(|id| self.tick_savepoint(id, context));
         self.workers.notify_all();
         (self.must_place, self.must_balance) = (true, true);
     }
@@ -363,7 +376,7 @@ impl Planner {
             return false;
         }
         self.must_place |= self.workers.begin_trial(context.now);
-        let mut ids: Vec<JobId> = self.jobs.keys().copied().collect();
+        let mut ids = self.job_ids();
         ids.sort_by_key(|id| self.jobs[id].planned_at);
         let work_max = context.work.saturating_add(context.limits.planning_work_per_step);
         loop {
@@ -404,7 +417,7 @@ impl Planner {
         self.announce_own_tasks(context);
         let (jobs, planner, now) = (&self.jobs, context.id, context.now);
         let is_planner_live = self.workers.is_live(planner);
-        let holders = Vec::from_iter(self.workers.live().take(BOOKMARK_HOLDERS).map(|it| it.0));
+        let holders = Vec::from_iter(self.workers.live().take(SAVEPOINT_HOLDERS).map(|it| it.0));
         let jobs_for = |worker| {
             let is_told = |job: &JobEntry| {
                 job.phase == JobPhase::Running
@@ -419,7 +432,7 @@ impl Planner {
         self.workers.send_orders(self.scope, jobs_for, context);
         for id in ids {
             let job = self.jobs.get_mut(&id).expect("it is listed");
-            job.waypoint = None;
+            job.savepoint = None;
             if std::mem::take(&mut job.must_report) {
                 self.send_status(id, context);
             }
@@ -457,46 +470,64 @@ impl Planner {
                 }
             }
         }
-        for (id, assignment) in &self.workers.assignments {
+        for assignment in self.workers.assignments.values() {
             let job = &self.jobs[&assignment.job];
             assert!(job.phase == JobPhase::Running, "a task of a job that is {:?}", job.phase);
-            assert_eq!(assignment.replay.is_none(), job.dataflow.owns(*id));
+            let is_gone = |earlier| !self.workers.assignments.contains_key(&earlier);
+            assert!(!assignment.awaits.is_some_and(is_gone), "a task awaits one that is gone");
         }
-        self.jobs.values().for_each(|job| job.dataflow.check_invariants(&self.workers));
+        let mut planned = Vec::new();
+        for (&id, job) in &self.jobs {
+            job.plan().check_invariants();
+            planned.extend(job.plan().tasks().into_iter().map(|task| (task, id)));
+        }
+        planned.sort();
+        let assigned = self.workers.assignments.iter().filter(|(_, one)| one.replay.is_none());
+        assert!(
+            assigned.map(|(&task, one)| (task, one.job)).eq(planned),
+            "a plan has lost track of a task"
+        );
     }
 
-    /// Moves a running job on through its stages.
+    /// Lets a running job's plan start what is ready.
     fn advance(&mut self, id: JobId, context: &mut Context) {
-        if self.jobs[&id].phase == JobPhase::Running {
-            self.advance_scouts(id, context);
-            self.choose_method(id, context);
+        if self.jobs[&id].phase != JobPhase::Running {
+            return;
         }
-        let has_turn = self.has_turn(id);
-        let job = self.jobs.get_mut(&id).expect("it is listed");
-        if job.phase == JobPhase::Running && (!has_turn || job.held_for.is_some()) {
-            job.dataflow.wants.clear();
-        } else if job.phase == JobPhase::Running {
-            job.has_begun = true;
-            let wants = job.dataflow.wants.clone();
-            match job.dataflow.uses_blocks() {
-                true => job.dataflow.plan_sweeps(&self.layout, &mut self.workers, context),
-                false => job.dataflow.plan(&self.tiling, &mut self.workers, context),
-            }
-            job.dataflow.deliver(0, &mut self.workers, context);
-            let (wants_changed, was_cold) = (wants != job.dataflow.wants, job.standing.is_cold);
-            let (parts, bytes) = job.dataflow.parts();
-            let answer = (parts.last().map(Part::end), bytes);
-            job.must_report |= std::mem::replace(&mut job.answer, answer) != answer;
-            self.update_standing(id, context);
-            self.must_place |= wants_changed && (was_cold || self.jobs[&id].standing.is_cold);
+        self.with_plan(id, context, |plan, it| plan.revise(it));
+        if !self.has_turn(id) || self.jobs[&id].held_for.is_some() {
+            return self.job(id).wants.clear();
         }
+        let job = self.job(id);
+        job.has_begun = true;
+        if job.retries.has_failures() {
+            job.note_files();
+        }
+        let wants = job.wants.clone();
+        self.with_plan(id, context, |plan, it| {
+            plan.start_ready_tasks(it);
+            plan.deliver(it);
+        });
+        let job = self.job(id);
+        let (wants_changed, was_cold) = (wants != job.wants, job.standing.is_cold);
+        let AnswerParts { parts, bytes } = job.plan().answer();
+        let answer = (parts.last().map(Part::end), bytes);
+        job.must_report |= std::mem::replace(&mut job.answer, answer) != answer;
+        self.update_standing(id, context);
+        self.must_place |= wants_changed && (was_cold || self.jobs[&id].standing.is_cold);
     }
 
-    /// A wide query's passes keep files on every worker, so only a few begin at a time, in order.
+    fn job(&mut self, id: JobId) -> &mut JobEntry {
+        self.jobs.get_mut(&id).expect("it is listed")
+    }
+
+    fn job_ids(&self) -> Vec<JobId> {
+        self.jobs.keys().copied().collect()
+    }
+
+    /// Of the jobs that take turns, only a few begin at a time, in order.
     fn has_turn(&self, id: JobId) -> bool {
-        let takes_turns = |job: &JobEntry| {
-            job.phase == JobPhase::Running && job.job.method == Method::PruneThenForward
-        };
+        let takes_turns = |job: &JobEntry| job.phase == JobPhase::Running && job.job.takes_turns;
         let own = &self.jobs[&id];
         // The oldest is first whatever its class, or a stream of better ones would keep it from ever beginning.
         let oldest =
@@ -531,44 +562,49 @@ impl Planner {
     fn first_job_overlapping(&self, span: Span) -> Option<JobId> {
         self.jobs_in_order().into_iter().find(|id| {
             let job = &self.jobs[id];
-            job.job.span().overlaps(span)
-                && !job.dataflow.has_given_up()
-                && job.may_want_summaries()
+            job.job.span.overlaps(span) && job.may_want_summaries()
         })
     }
 
     fn cuts_within(&self, span: Span) -> impl Iterator<Item = InstructionCount> {
-        self.jobs.values().flat_map(move |job| job.dataflow.cuts_within(span))
+        self.jobs.values().flat_map(move |job| {
+            // A longer length of the run has events that are no part of this job's recording.
+            let end =
+                Some(job.job.layout.instructions).filter(|&end| span.start < end && end < span.end);
+            job.plan().cuts_within(span).into_iter().chain(end)
+        })
     }
 
-    /// For a job whose task or replay has ended with `error` once too often.
-    fn fail_or_hold_job(&mut self, id: JobId, failure: Failure, error: &TaskError) {
-        let Failure::OverBudget(reason) = failure else { return self.fail_job(id, failure) };
+    /// For a job whose replay, or whose task over `span`, has ended with `error` once too often.
+    fn fail_or_hold_job(
+        &mut self,
+        id: JobId,
+        (failure, error): (Failure, &TaskError),
+        span: Option<Span>,
+        context: &mut Context,
+    ) {
+        let Failure::OverBudget(reason) = failure else {
+            return self.fail_job(id, failure, context);
+        };
         let lacking =
             if *error == TaskError::OutOfMemory { Resource::Memory } else { Resource::Disk };
+        let has_other_way =
+            self.with_plan(id, context, |plan, it| plan.over_budget(lacking, span, it));
         let job = self.jobs.get_mut(&id).expect("it is listed");
-        job.must_plan = true;
-        // Summaries need less memory, and take any number of seeds.
-        if job.dataflow.uses_blocks() && !job.has_filled_disks {
-            return self.give_up_blocks(id);
-        }
-        job.has_filled_disks |= matches!(lacking, Resource::Disk);
-        let may_change = job.choice.is_none_or(|choice| !choice.is_final(&job.job));
-        if may_change && job.has_filled_disks && job.job.can_use_blocks() {
-            // It turns to blocks when it is next planned.
-        } else if let Err(failure) = job.hold(lacking, reason, &self.workers) {
-            self.fail_job(id, failure);
+        (job.must_plan, job.must_report) = (true, job.must_report || has_other_way);
+        if !has_other_way && let Err(failure) = job.hold(lacking, reason, &self.workers) {
+            self.fail_job(id, failure, context);
         }
     }
 
-    /// A link that fails stores no verdict on its graph, since other workers might have made it.
-    fn fail_job(&mut self, id: JobId, failure: Failure) {
-        self.end_job(id, failure.clone(), Event::Failed { failure });
+    fn fail_job(&mut self, id: JobId, failure: Failure, context: &mut Context) {
+        self.end_job(id, failure.clone(), Event::Failed { failure }, context);
     }
 
-    fn end_job(&mut self, id: JobId, failure: Failure, event: Event) {
-        let job = self.jobs.get_mut(&id).expect("it is listed");
-        job.dataflow.stop(&mut self.workers);
+    fn end_job(&mut self, id: JobId, failure: Failure, event: Event, context: &mut Context) {
+        self.with_plan(id, context, |plan, it| plan.withdraw_all(it));
+        let job = self.job(id);
+        job.wants.clear();
         (job.phase, job.must_report) = (JobPhase::Failed(failure), true);
         self.workers.events.push((id, event));
         self.workers.notify_all();
@@ -580,10 +616,11 @@ impl Planner {
         let over = self.jobs.iter().filter(|(_, job)| job.clients.is_empty());
         let over: Vec<JobId> = over.map(|one| *one.0).collect();
         for id in over {
-            let mut job = self.jobs.remove(&id).expect("it is listed");
-            job.dataflow.stop(&mut self.workers);
-            if !job.scout_cpu.is_zero() {
-                context.scouting_costs.add(self.series, job.scout_cpu);
+            self.with_plan(id, context, |plan, it| plan.withdraw_all(it));
+            let job = self.jobs.remove(&id).expect("it is listed");
+            let forecast_cpu = job.cpu[Account::Forecast as usize];
+            if !forecast_cpu.is_zero() {
+                context.series_costs.add(self.series, forecast_cpu);
             }
             self.break_up_convoys(&job);
             self.pass_on_replays(id);
@@ -608,7 +645,7 @@ impl Planner {
     /// Tells the running jobs that `span` concerns.
     fn note(&mut self, span: Span, event: Event) {
         for (&id, job) in &self.jobs {
-            if job.phase == JobPhase::Running && job.job.span().overlaps(span) {
+            if job.phase == JobPhase::Running && job.job.span.overlaps(span) {
                 self.workers.events.push((id, event.clone()));
             }
         }
@@ -644,11 +681,21 @@ impl JobEntry {
     }
 
     fn may_want_summaries(&self) -> bool {
-        !self.only_scouts() && !self.dataflow.uses_blocks()
+        self.summary_use != SummaryUse::None
     }
 
-    fn only_scouts(&self) -> bool {
-        self.choice.is_some_and(|choice| choice.uses_scouts() && !choice.uses_summaries())
+    fn plan(&self) -> &dyn Plan {
+        self.plan.as_deref().expect("it is not being called")
+    }
+
+    fn note_files(&mut self) {
+        self.retries.note_files(self.plan.as_deref().expect("it is not being called"));
+    }
+
+    /// Planning goes through every epoch, and while it does no other job moves on. So a job of many epochs is planned
+    /// when its own tasks end, and otherwise only now and then.
+    fn ticks_between_plans(&self) -> u64 {
+        1 + (self.plan().demand().epochs / EPOCHS_PLANNED_PER_TICK) as u64
     }
 
     /// The least is served first.
@@ -659,17 +706,18 @@ impl JobEntry {
     fn order(&self, id: JobId, worker: NodeId, holders: &[NodeId], now: Tick) -> JobOrder {
         let admission = if self.awaits_admission() { Admission::Ask } else { Admission::Granted };
         let has_client = self.clients.values().any(|it| now.since(it.heard_at) < SUSPECT_AFTER);
-        let is_kept_there = |waypoint: &Waypoint| {
-            holders.contains(&worker) || waypoint.files().any(|file| file.node == worker)
+        let is_kept_there = |kept: &KeptSavepoint| {
+            holders.contains(&worker) || kept.savepoint.files.iter().any(|file| file.node == worker)
         };
-        let waypoint = self.waypoint.as_ref().filter(|it| has_client && is_kept_there(it)).cloned();
+        let savepoint =
+            self.savepoint.as_ref().filter(|it| has_client && is_kept_there(it)).cloned();
         JobOrder {
             id,
             job: Some(self.job.clone()),
             standing: self.standing,
             has_client,
             admission,
-            waypoint,
+            savepoint,
         }
     }
 }

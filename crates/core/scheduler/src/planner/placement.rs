@@ -16,9 +16,8 @@ use super::{
     workers::{Assignment, View},
 };
 use crate::{
-    Event, JobId, Layout, NodeId, Task, TaskId, Work,
+    Direction, Event, JobId, Layout, NodeId, ReplayOrder, TaskId, TaskSpec,
     context::Context,
-    stage::Direction,
     tuning::{
         CORES_ALWAYS_USED, EPOCH_INSTRUCTIONS_MAX, EPOCH_LASTS_MIN, EPOCHS_PER_LOST_EPOCH_MAX,
         PLANNED_EPOCHS_MAX, RESERVATION_MIN,
@@ -69,14 +68,12 @@ impl Planner {
     /// Cuts the parts of the run that the job wants and that have no tile.
     fn plan_gaps(&mut self, id: JobId, context: &Context) {
         let job = &self.jobs[&id];
-        for epoch in
-            job.dataflow.wants.iter().flat_map(|&(span, _)| job.dataflow.epochs_to_repeat(span))
-        {
+        for epoch in job.wants.iter().flat_map(|&(span, _)| job.plan().epochs_to_repeat(span)) {
             if self.tiling.overlapping(epoch).next().is_none() {
                 self.tiling.insert(epoch, TileState::Planned);
             }
         }
-        let wanted = job.dataflow.wants.iter().flat_map(|&(span, _)| self.tiling.gaps(span));
+        let wanted = job.wants.iter().flat_map(|&(span, _)| self.tiling.gaps(span));
         let mut gaps: Vec<Span> = wanted.collect();
         gaps.sort();
         gaps.dedup_by(|next, kept| {
@@ -92,7 +89,7 @@ impl Planner {
             return;
         }
         // Each core gets one epoch if it can, since every cut adds a restore and a summary.
-        let (cores, span) = (self.replay_cores(context), self.jobs[&id].job.span());
+        let (cores, span) = (self.replay_cores(context), self.jobs[&id].job.span);
         let waves = span.len().div_ceil(cores * EPOCH_INSTRUCTIONS_MAX);
         let mut count =
             ((cores * waves) as f64 * total as f64 / span.len() as f64).round().max(1.0);
@@ -118,7 +115,7 @@ impl Planner {
     }
 
     fn cores_worth_using(&self, instructions: u64, context: &Context) -> u64 {
-        let seconds = self.usual_seconds(instructions) * self.cost_factor(context).max(1.0);
+        let seconds = self.layout.usual_seconds(instructions) * self.cost_factor(context).max(1.0);
         let cores = (seconds / EPOCH_LASTS_MIN.as_secs_f64()) as u64;
         if self.avoids_short_epochs(context) { cores } else { u64::MAX }
     }
@@ -151,7 +148,7 @@ impl Planner {
         for &job in jobs {
             let (level, mut is_usable_now, mut is_first) =
                 (self.jobs[&job].standing.level, true, true);
-            for &(wanted, direction) in &self.jobs[&job].dataflow.wants {
+            for &(wanted, direction) in &self.jobs[&job].wants {
                 let mut tiles: Vec<Tile> = self.tiling.overlapping(wanted).collect();
                 if direction == Direction::Backward {
                     tiles.reverse();
@@ -217,7 +214,7 @@ impl Planner {
     ) -> bool {
         let Some(worker) = self.last_resort(queue[0]) else { return false };
         if let Some(task) = self.deal_if_free(worker, queue, ranks, context) {
-            self.workers.mark_last_resort(task);
+            self.workers.assignment(task).is_last_resort = true;
         }
         true
     }
@@ -323,8 +320,8 @@ impl Planner {
     /// has rows, later replays may be waiting for the memory of those, and the rows for `want`.
     fn replays_before(&self, want: Want, worker: NodeId) -> usize {
         let own = &self.jobs[&want.job];
-        let tasks = &self.workers.views[&worker].tasks;
-        let has_rows = tasks.iter().any(|&task| own.dataflow.writes_rows(task));
+        let mut tasks = self.workers.assignments_at(worker);
+        let has_rows = tasks.any(|task| task.job == want.job && task.profile.waits_for_reader);
         let place = (own.place(), want.job, want.direction.rank(want.span));
         let is_before = |one: &&Assignment| match (&self.jobs[&one.job], has_rows) {
             (job, true) => (job.place(), one.job, one.rank) < place,
@@ -373,12 +370,12 @@ impl Planner {
         cuts.sort();
         cuts.dedup();
         let Layout { recording, guest_bytes, .. } = self.jobs[&want.job].job.layout;
-        let (bytes_max, memory_divisor) = (bytes.max(share), self.memory_divisor(span));
-        let work = Work::Replay { recording, span, cuts, bytes_max, memory_divisor };
+        let divisors = self.jobs.values().map(|job| job.retries.memory_divisor(span));
+        let (bytes_max, memory_divisor) = (bytes.max(share), divisors.max().unwrap_or(1));
+        let replay = ReplayOrder { recording, span, cuts, bytes_max, memory_divisor };
         // With less for its graph than the guest's own size, a replay would seal too often.
         let usual = guest_bytes.saturating_mul(2).saturating_add(RESERVATION_MIN);
-        let memory_bytes_min = usual.max(self.replay_appetite.bytes_min);
-        let task = Task { work, memory_bytes_min, awaits: None };
+        let task = TaskSpec::of_replay(replay, usual.max(self.replay_appetite.bytes_min));
         let id = self.workers.assign(worker, (want.job, want.direction.rank(span)), task, context);
         self.tiling.insert(span, TileState::Replaying(id));
         (want.span, want.is_blocking) = (rest, false);
@@ -423,7 +420,7 @@ impl Planner {
             let start = head.span.start.min(next.span.start);
             let span = Span { start, end: head.span.end.max(next.span.end) };
             let job = &self.jobs[&head.job].job;
-            let usual = (job.span().len() / cores).min(EPOCH_INSTRUCTIONS_MAX);
+            let usual = (job.span.len() / cores).min(EPOCH_INSTRUCTIONS_MAX);
             let touches = head.direction.exit(head.span) == head.direction.entry(next.span);
             // The next epoch may be wanted for a longer length of the run than the one that is replayed.
             let keeps_fixed_cuts =

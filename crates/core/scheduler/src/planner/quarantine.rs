@@ -18,7 +18,7 @@ use super::{
     workers::{Assignment, View, Workers},
 };
 use crate::{
-    JobId, NodeId, Position, Stage, Work,
+    JobId, NodeId, Position, TaskKind, TaskSpec,
     context::Context,
     message::Casualty,
     tuning::{
@@ -32,23 +32,15 @@ use crate::{
 pub(super) struct Quarantine {
     losses: Vec<Loss>,
     probation: Option<Probation>,
-    /// One of the nodes that wait for the series' link, whose ID names none.
-    pub(super) link_coordinator: Option<NodeId>,
+    /// One of the clients of the series' joint job, whose ID names none.
+    pub(super) joint_client: Option<NodeId>,
 }
 
 /// Tells whether two tasks do the same, though their epochs may be cut otherwise.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Subject {
-    kind: Kind,
+    kind: TaskKind,
     span: Span,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Kind {
-    Replay,
-    Stage(Stage),
-    Save,
-    FinalStep,
 }
 
 /// A worker that fell silent while it had tasks, and has not come back.
@@ -74,18 +66,7 @@ struct Probation {
 
 impl Subject {
     pub(super) fn replay(span: Span) -> Subject {
-        Subject { kind: Kind::Replay, span }
-    }
-
-    /// Work that is about no instructions is told apart by its rank.
-    pub(super) fn of(work: &Work, rank: u64) -> Subject {
-        let kind = match work {
-            Work::Replay { .. } | Work::Sweep { .. } => Kind::Replay,
-            Work::Epochs { stage, .. } => Kind::Stage(*stage),
-            Work::Save { .. } | Work::Bookmark { .. } => Kind::Save,
-            _ => Kind::FinalStep,
-        };
-        Subject { kind, span: work.span().unwrap_or(Span::new(rank, rank + 1)) }
+        Subject { kind: TaskKind::default(), span }
     }
 
     /// Where the task was when its worker was lost. Deaths at different places of an epoch say nothing of it.
@@ -112,6 +93,13 @@ impl Subject {
             false => [self.span, Span::new(0, 0)],
         };
         rests.into_iter().filter(|span| !span.is_empty()).map(move |span| Subject { span, ..self })
+    }
+}
+
+impl TaskSpec {
+    /// Work that is about no instructions is told apart by its rank.
+    pub(super) fn subject(&self, rank: u64) -> Subject {
+        Subject { kind: self.profile.kind, span: self.span.unwrap_or(Span::new(rank, rank + 1)) }
     }
 }
 
@@ -256,7 +244,7 @@ impl Workers {
     ) -> Option<NodeId> {
         let usable =
             self.quarantine.is_suspect(subject).then(|| self.usable(appetite, context.now))?;
-        let coordinators = [Some(job.client), self.quarantine.link_coordinator, Some(context.id)];
+        let coordinators = [Some(job.client), self.quarantine.joint_client, Some(context.id)];
         let is_able_guest =
             |view: &View| view.is_guest && view.capacity.is_sound() && self.fits(appetite, view);
         coordinators.into_iter().flatten().find(|&node| {

@@ -3,18 +3,18 @@
 use contrail_machine::Span;
 
 use super::{
-    JobEntry, JobPhase, Move, Planner,
+    JobPhase, Move, Planner,
     quarantine::Subject,
     tiling::{Tile, TileState},
     verdicts::{Appetite, Attempt, Memory},
     workers::{Assignment, Replay, State, View},
 };
 use crate::{
-    Blob, Event, Failure, NodeId, Output, Phase, Stored, TaskError, TaskId,
+    Blob, Event, Failure, JobId, Lost, NodeId, Output, Phase, Stored, TaskError, TaskId,
+    TaskResult,
     context::Context,
     message::{ReplayReport, Report, TaskReport},
     tuning::{FAILURE_BACKOFF, RESTORES_REMEMBERED},
-    units::Tick,
 };
 
 impl Planner {
@@ -40,8 +40,7 @@ impl Planner {
             superseded,
             tasks,
             inventory,
-            bookmarks,
-            waypoints,
+            savepoints,
             capacity,
             casualties,
             ..
@@ -61,7 +60,7 @@ impl Planner {
                 files.into_iter().filter(|(_, file)| file.node == from && !is_deleting(&file.id));
             (version, files.map(|(span, file)| (file.id, (span, file))).collect())
         });
-        view.set_bookmarks(from, bookmarks);
+
         view.deletions.retain(|_, sent| sent.is_none_or(|sent| heeded < sent));
         let was = std::mem::replace(&mut view.state, State::Live);
         if was != State::Live {
@@ -99,10 +98,10 @@ impl Planner {
         let foreign = tasks.into_iter().filter(is_foreign).collect();
         self.workers.view(from).foreign = foreign;
         self.adopt_replays(from, context);
-        waypoints.into_iter().for_each(|(id, waypoint)| self.take_waypoint(id, waypoint, context));
+        savepoints.iter().for_each(|(id, kept)| self.take_savepoint(*id, kept, context));
         for id in superseded {
             if self.jobs.get(&id).is_some_and(|job| job.phase == JobPhase::Running) {
-                self.fail_job(id, Failure::Superseded);
+                self.fail_job(id, Failure::Superseded, context);
             }
         }
         self.workers.view(from).note_paces(paces);
@@ -120,18 +119,21 @@ impl Planner {
         for id in self.workers.views[&from].tasks.clone() {
             let Some(assignment) = self.workers.assignments.get(&id) else { continue };
             let is_stranded =
-                assignment.uses_graph && !assignment.stays_despite(capacity.store) && {
-                    let appetite = self.jobs[&assignment.job].dataflow.appetite_of(id);
+                assignment.profile.needs_store && !assignment.stays_despite(capacity.store) && {
+                    let appetite =
+                        self.jobs[&assignment.job].retries.appetite(assignment.profile.kind);
                     self.workers.offers_better_access(capacity.store, appetite, context.now)
                 };
             let report = tasks.binary_search_by_key(&id, |task| task.id).ok().map(|at| &tasks[at]);
             let has_ended = report.is_some_and(|task| task.outcome.is_some());
             match report {
-                _ if is_stranded => self.lose_task(id),
-                _ if !has_ended && self.workers.should_leave(assignment) => self.lose_task(id),
+                _ if is_stranded => self.lose_task(id, context),
+                _ if !has_ended && self.workers.should_leave(assignment) => {
+                    self.lose_task(id, context)
+                }
                 Some(task) => self.update_task(task.clone(), context),
                 None if assignment.first_sent.is_some_and(|sent| sent <= heeded) => {
-                    self.lose_task(id)
+                    self.lose_task(id, context)
                 }
                 None => {}
             }
@@ -139,36 +141,39 @@ impl Planner {
     }
 
     /// Counts on nothing that the worker has or does.
-    pub(super) fn lose_worker(&mut self, worker: NodeId, reason: &str, now: Tick) {
+    pub(super) fn lose_worker(&mut self, worker: NodeId, reason: &str, context: &mut Context) {
         let Some(view) = self.workers.views.get_mut(&worker) else { return };
         if view.state == State::Live {
             let reason = reason.to_owned();
             self.note(Span::new(0, u64::MAX), Event::WorkerLost { worker, reason });
-            for job in self.jobs.values_mut() {
-                if job.dataflow.has_work_at(worker, &self.workers) {
-                    job.losses.add(now);
-                    job.dataflow.count_loss(&mut self.workers);
+            for id in self.job_ids() {
+                if self.with_plan(id, context, |plan, it| plan.worker_lost(worker, it)) {
+                    self.job(id).losses.add(context.now);
                 }
             }
         }
-        self.workers.views[&worker].tasks.clone().into_iter().for_each(|id| self.lose_task(id));
+        self.workers.views[&worker]
+            .tasks
+            .clone()
+            .into_iter()
+            .for_each(|id| self.lose_task(id, context));
         for span in self.tiling.retain_summaries(worker, |_| false) {
             self.note_move(span, Move::Retry);
         }
-        self.lose_files(|file| file.node == worker);
+        self.lose_outputs(Lost::Worker(worker), context);
         let view = self.workers.view(worker);
         (view.state, view.inventory_version, view.must_send) = (State::Lost, 0, true);
         view.inventory.clear();
-        view.bookmarks.clear();
+
         view.foreign.clear();
         view.jobs.clear();
         self.adopt_summaries(None, 0);
     }
 
     /// Acts on what a task at `worker` says of a file or of the store.
-    fn blame(&mut self, error: &TaskError, worker: NodeId, context: &Context) {
+    fn blame(&mut self, error: &TaskError, worker: NodeId, context: &mut Context) {
         match *error {
-            TaskError::Missing(file) => self.lose_file(file),
+            TaskError::Missing(file) => self.lose_file(file, context),
             TaskError::Unreachable(file) => self.blame_transfer([worker, file.node], context),
             TaskError::Failed(Failure::Unavailable(_) | Failure::Interrupted(_))
                 if worker != context.id && self.workers.live().count() > 1 =>
@@ -179,10 +184,10 @@ impl Planner {
         }
     }
 
-    pub(super) fn lose_file(&mut self, file: Stored) {
+    pub(super) fn lose_file(&mut self, file: Stored, context: &mut Context) {
         self.tiling.retain_summaries(file.node, |other| other != file);
         self.workers.delete(&Blob::Stored(file));
-        self.lose_files(|other| other == file);
+        self.lose_outputs(Lost::File(file), context);
     }
 
     /// Returns the span that the replay had yet to seal.
@@ -193,7 +198,7 @@ impl Planner {
         span
     }
 
-    fn lose_task(&mut self, id: TaskId) {
+    fn lose_task(&mut self, id: TaskId, context: &mut Context) {
         let Some(assignment) = self.workers.assignments.get(&id) else { return };
         if assignment.replay.is_some() {
             let had_begun = assignment.unconfirmed.is_none();
@@ -202,15 +207,16 @@ impl Planner {
                 self.note_move(span, Move::Retry);
             }
         } else {
-            let job = self.jobs.get_mut(&self.workers.withdraw(id).job).expect("its job exists");
-            job.dataflow.forget_task(id, &mut self.workers);
-            job.must_plan = true;
+            let job = assignment.job;
+            self.with_plan(job, context, |plan, it| plan.withdraw(id, it));
+            self.job(job).must_plan = true;
         }
     }
 
-    fn lose_files(&mut self, is_lost: impl Fn(Stored) -> bool) {
-        for job in self.jobs.values_mut() {
-            job.dataflow.lose_files(&is_lost, &mut self.workers);
+    fn lose_outputs(&mut self, lost: Lost, context: &mut Context) {
+        for id in self.job_ids() {
+            self.with_plan(id, context, |plan, it| plan.output_lost(lost, it));
+            let job = self.job(id);
             (job.must_plan, job.must_report) = (true, true);
         }
     }
@@ -224,37 +230,26 @@ impl Planner {
         let spent = cpu.saturating_sub(std::mem::replace(&mut assignment.cpu, cpu));
         assignment.ran = ran;
         let job = self.jobs.get_mut(&job_id).expect("its job exists");
-        let uses_blocks = job.dataflow.uses_blocks();
-        *match is_replay || uses_blocks {
-            true => &mut job.replay_cpu,
-            false if job.only_scouts() || job.dataflow.is_scout(id) => &mut job.scout_cpu,
-            false => &mut job.pass_cpu,
-        } += spent;
+        let (account, starts_early) =
+            (assignment.profile.account as usize, assignment.profile.starts_early);
+        job.cpu[account] = job.cpu[account].saturating_add(spent);
         (assignment.unconfirmed, assignment.memory_bytes) = (None, memory_bytes);
-        assignment.supplied.take_if(|_| memory_bytes > 0 && !uses_blocks);
+        assignment.supplied.take_if(|_| memory_bytes > 0 && !starts_early);
         assignment.is_routine = report.is_routine && assignment.hands_to.is_some();
 
         let new = outputs.into_iter().skip(assignment.outputs_seen.saturating_sub(first));
-        let (mut results, mut swept) = (Vec::new(), Vec::new());
-        for output in
-            new.filter(|output| !is_replay && output.stored().is_none_or(|one| one.node == worker))
-        {
-            match output {
-                output if uses_blocks => {
-                    swept.push(output);
-                    assignment.outputs_seen += 1;
-                }
-                Output::Text { blob, length } => {
-                    job.dataflow.add_text(id, blob, length);
-                    assignment.outputs_seen += 1;
-                    job.must_report = true;
-                }
-                other => results.push(other),
-            }
-        }
-        for output in swept {
-            job.dataflow.take_sweep_output(id, output, &mut self.workers);
-            (job.must_plan, job.must_report) = (true, true);
+        let new =
+            new.filter(|output| !is_replay && output.stored().is_none_or(|one| one.node == worker));
+        let (emitted, results): (Vec<_>, _) =
+            new.partition(|output| starts_early || matches!(output, Output::Text { .. }));
+        assignment.outputs_seen += emitted.len();
+        assignment
+            .supplied
+            .take_if(|_| emitted.iter().any(|it| matches!(it, Output::Carried { .. })));
+        job.must_report |= !emitted.is_empty();
+        job.must_plan |= !emitted.is_empty() && starts_early;
+        for output in emitted {
+            self.with_plan(job_id, context, |plan, it| plan.task_emitted(id, output, it));
         }
         if let Some(replay) = report.replay.filter(|_| is_replay) {
             self.update_replay(id, replay);
@@ -271,53 +266,38 @@ impl Planner {
         id: TaskId,
         outcome: Result<(), TaskError>,
         results: Vec<Output>,
-        context: &Context,
+        context: &mut Context,
     ) {
         let assignment = self.workers.remove(id);
         let (worker, job_id) = (assignment.worker, assignment.job);
         if outcome.is_ok() {
             self.workers.quarantine.note_done(worker, assignment.subject());
         }
-        let memory = Memory {
-            asked_bytes: assignment.memory_bytes_min,
-            had_bytes: assignment.memory_bytes,
-            worker_bytes: self.workers.views[&worker].capacity.size.task_memory_bytes,
-        };
         if let Some(Replay { recording, span, .. }) = assignment.replay {
             self.tiling.remove(span);
             self.must_place = true;
             if let Err(error) = &outcome {
-                self.fail_replay((recording, span, worker), error, memory);
+                self.fail_replay(
+                    (recording, span, worker),
+                    error,
+                    Memory::of(&assignment, &self.workers),
+                    context,
+                );
             }
         } else {
-            let job = self.jobs.get_mut(&job_id).expect("its job exists");
             let is_news =
                 |output: &Output| matches!(output, Output::Result(blob) if !blob.is_empty());
-            job.must_plan |= !assignment.is_routine || results.iter().any(is_news);
-            let is_kept = |file: Stored| {
-                self.tiling.tiles().any(|tile| tile.summary() == Some(file))
-                    || job.dataflow.files().any(|other| other == file)
-            };
-            let outgrown =
-                job.dataflow.divisible_span(id).filter(|_| outcome == Err(TaskError::OutOfMemory));
-            let verdict = match &outcome {
-                // The planner itself has given the file up while the task waited, so no disk is to blame.
-                Err(TaskError::Missing(file)) if !is_kept(*file) => {
-                    job.dataflow.forget_task(id, &mut self.workers);
-                    Ok(())
+            let Assignment { is_routine, cpu, ran, .. } = assignment;
+            self.job(job_id).must_plan |= !is_routine || results.iter().any(is_news);
+            if let Err(error) = &outcome {
+                self.fail_task(id, &assignment, error, &results, context);
+            } else {
+                let result = TaskResult { outputs: results, busy: cpu.min(ran), is_routine };
+                if let Err(failure) =
+                    self.with_plan(job_id, context, |plan, it| plan.task_done(id, result, it))
+                {
+                    self.fail_job(job_id, failure, context);
                 }
-                Ok(()) => job.dataflow.finish(id, &assignment, results, &mut self.workers),
-                Err(error) => {
-                    let files = results.iter().filter_map(Output::stored);
-                    files.for_each(|file| self.workers.delete(&Blob::Stored(file)));
-                    job.dataflow.fail((id, worker), error, memory, &mut self.workers)
-                }
-            };
-            match (verdict, &outcome) {
-                (Ok(()), _) => {}
-                (Err(_), _) if outgrown.is_some_and(|span| self.divide_work(job_id, span)) => {}
-                (Err(failure), Ok(())) => self.fail_job(job_id, failure),
-                (Err(failure), Err(error)) => self.fail_or_hold_job(job_id, failure, error),
             }
         }
         if let Err(error) = outcome {
@@ -328,6 +308,39 @@ impl Planner {
             }
             self.blame(&error, worker, context);
         }
+    }
+
+    fn fail_task(
+        &mut self,
+        id: TaskId,
+        task: &Assignment,
+        error: &TaskError,
+        outputs: &[Output],
+        context: &mut Context,
+    ) {
+        if let TaskError::Missing(file) = *error
+            && !self.is_kept(file, task.job)
+        {
+            // The planner itself has given the file up while the task waited, so no disk is to blame.
+            return self.with_plan(task.job, context, |plan, it| plan.task_lost(id, it));
+        }
+        outputs
+            .iter()
+            .filter_map(Output::stored)
+            .for_each(|file| self.workers.delete(&Blob::Stored(file)));
+        if self.with_plan(task.job, context, |plan, it| plan.task_failed(id, error, it)) {
+            return;
+        }
+        let job = self.jobs.get_mut(&task.job).expect("its job exists");
+        job.note_files();
+        if let Err(failure) = job.retries.note_failure(task, error, &self.workers) {
+            self.fail_or_hold_job(task.job, (failure, error), task.span, context);
+        }
+    }
+
+    fn is_kept(&self, file: Stored, job: JobId) -> bool {
+        self.tiling.tiles().any(|tile| tile.summary() == Some(file))
+            || self.jobs[&job].plan().files().contains(&file)
     }
 
     /// A replay's tile shrinks from its start as it seals, and from its end when it is split.
@@ -373,6 +386,7 @@ impl Planner {
         (recording, span, worker): ([u8; 32], Span, NodeId),
         error: &TaskError,
         memory: Memory,
+        context: &mut Context,
     ) {
         let failure = match error {
             TaskError::OutOfMemory if self.replay_appetite.learn(memory, &self.workers) => {
@@ -392,11 +406,11 @@ impl Planner {
             self.failed_replays.retain(|(earlier, _)| !earlier.overlaps(span));
             for id in self.jobs_in_order() {
                 // Another length of the run may be sound, and is replayed by itself to find out.
-                let JobEntry { job, dataflow, .. } = &self.jobs[&id];
-                if job.layout.recording == recording
-                    && dataflow.wants.iter().any(|(wanted, _)| wanted.overlaps(span))
+                let job = &self.jobs[&id];
+                if job.job.layout.recording == recording
+                    && job.wants.iter().any(|(wanted, _)| wanted.overlaps(span))
                 {
-                    self.fail_or_hold_job(id, failure.clone(), error);
+                    self.fail_or_hold_job(id, (failure.clone(), error), None, context);
                 }
             }
         }

@@ -13,10 +13,9 @@ use super::{
     tiling::{Tile, TileState, Tiling},
 };
 use crate::{
-    Blob, Class, Event, JobId, NodeId, Stored,
+    Blob, Class, Direction, Event, JobId, NodeId, Stored,
     context::Context,
     message::Capacity,
-    stage::Direction,
     tuning::{ROOM_AWAITED, STARVED_AFTER, SUMMARY_SIZE_MARGIN},
 };
 
@@ -38,7 +37,9 @@ impl Planner {
     /// Works out, for the next orders, what each worker should keep from later planners.
     pub(super) fn claim_room(&mut self) {
         let jobs = self.jobs.values().filter(|job| job.phase == JobPhase::Running);
-        let moving = jobs.filter(|job| !job.waits_for_reader() && !job.dataflow.uses_blocks());
+        let moving = jobs.filter(|job| {
+            !job.waits_for_reader() && job.plan().demand().instructions_to_log.is_none()
+        });
         let unsealed = moving.map(|job| job.unsealed).max().filter(|_| self.has_summaries());
         // It may all go to one worker, since even a replay that is under way may be moved or split.
         self.workers.coming_bytes = unsealed.map(|unsealed| match unsealed {
@@ -147,7 +148,7 @@ impl Planner {
     }
 
     /// A worker offers less room when a planner with a better claim needs it. The summaries that are
-    /// needed last then go, wanted or not. A replay may pass its share a little, which is let be; a link's by less.
+    /// needed last then go, wanted or not. A replay may pass its share a little, which is let be; a background job's by less.
     pub(super) fn yield_room(&mut self, worker: NodeId, ranks: &Ranks, context: &Context) {
         let view = &self.workers.views[&worker];
         let has_query = self.jobs.values().any(|job| job.standing.class != Class::Background);
@@ -218,14 +219,14 @@ impl Planner {
 
     pub(super) fn is_cramped(&self, job: &JobEntry) -> bool {
         let rooms = self.workers.live().map(|(_, view)| view.capacity.room.bytes);
-        self.expected_bytes(job.job.span(), 0) > rooms.fold(0, u64::saturating_add)
+        self.expected_bytes(job.job.span, 0) > rooms.fold(0, u64::saturating_add)
     }
 }
 
 impl JobEntry {
     /// The first that it needs, and the way in which it will cross that.
     pub(super) fn next_tile(&self, tiling: &Tiling) -> Option<(Tile, Direction)> {
-        let &(span, direction) = self.dataflow.wants.first()?;
+        let &(span, direction) = self.wants.first()?;
         let mut tiles = tiling.overlapping(span);
         let tile = if direction == Direction::Forward { tiles.next() } else { tiles.next_back() };
         Some((tile?, direction))

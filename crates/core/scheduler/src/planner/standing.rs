@@ -2,25 +2,23 @@
 
 use std::time::Duration;
 
-use contrail_machine::Span;
 use contrail_query::Policy;
 
 use super::{JobEntry, JobPhase, Planner};
 use crate::{
-    Choice, Class, Event, Job, JobId, TICK,
+    Account, Class, Event, JobId, JobSpec, TICK,
     context::Context,
     message::Standing,
     policy::{FIRST_LEVEL_LASTS, LEVEL_FACTOR, LOOKUP_COST_MAX, PATIENCE_MAX, WIDE_PENALTY},
     tuning::{
         BULK_COST_FACTOR, BULK_LASTS_MIN, EPOCHS_PER_CHECKPOINT_MAX, INDEX_COST_FACTOR,
-        LEVELS_KEPT_ON_DISK, LOGGING_MEASURED_AFTER, PLAIN_SPEEDUP, USUAL_SCOUTS_CORES,
-        USUAL_SCOUTS_COST,
+        LEVELS_KEPT_ON_DISK, LOGGING_MEASURED_AFTER, PLAIN_SPEEDUP,
     },
 };
 
 impl Planner {
     /// Before anything is known of the job's cost.
-    pub(super) fn first_standing(&self, job: &Job) -> Standing {
+    pub(super) fn first_standing(&self, job: &JobSpec) -> Standing {
         let is_tiny = self.has_summaries() && job.layout.usual_replay_time < LOOKUP_COST_MAX;
         let class = match job.best_class {
             _ if is_tiny => Class::Lookup,
@@ -54,10 +52,11 @@ impl Planner {
 
     /// The best class that the job can have from now on, and the one that it has.
     fn classes_of(&self, job: &JobEntry, context: &Context) -> (Class, Class) {
-        let (factor, passes) = (self.cost_factor(context), job.pass_cpu.as_secs_f64());
-        let coming = self.usual_seconds(job.unsealed) * factor + self.scouts_seconds(job);
+        let (factor, passes) =
+            (self.cost_factor(context), job.cpu[Account::Passes as usize].as_secs_f64());
+        let coming = self.layout.usual_seconds(job.unsealed) * factor + self.forecast_seconds(job);
         let cost = coming + job.cpu().as_secs_f64();
-        let is_small = cost < LOOKUP_COST_MAX.as_secs_f64() && !job.dataflow.has_outgrown_memory();
+        let is_small = cost < LOOKUP_COST_MAX.as_secs_f64() && !job.retries.has_outgrown_memory();
         let is_short = cost < BULK_LASTS_MIN.as_secs_f64() * self.workers.cores(context) as f64;
         let worst = if is_short { Class::Batch } else { Class::Bulk };
         let (is_index, is_cold) = (self.series.policy == Policy::Index, job.unsealed > 0);
@@ -69,7 +68,7 @@ impl Planner {
             _ => worst,
         };
         let has_costly_passes =
-            passes > BULK_COST_FACTOR * self.usual_seconds(job.job.span().len());
+            passes > BULK_COST_FACTOR * self.layout.usual_seconds(job.job.span.len());
         let best = job.best_class.max(class_if(has_costly_passes || (is_index && is_cold)));
         let by_pace =
             if is_cold { class_if(factor > BULK_COST_FACTOR) } else { job.standing.class };
@@ -82,40 +81,36 @@ impl Planner {
             let size = core_seconds / cores * if is_narrow { 1.0 } else { WIDE_PENALTY };
             let steps = (size / FIRST_LEVEL_LASTS.as_secs_f64()) as u64;
             let level = steps.checked_ilog(LEVEL_FACTOR).map_or(1, |log| log + 2);
-            // A link that somebody waits for goes ahead of those of its size that nobody does.
+            // A job that somebody waits for goes ahead of those of its size that nobody does.
             level + 2 * u32::from(job.job.is_unasked)
         };
         // A narrow query counts by the usual pace, so that jobs alike stay in the order of their arrival.
         let factor = if is_narrow { 1.0 } else { self.cost_factor(context).max(1.0) };
-        let parts = job.job.independent_tasks().unwrap_or(0) as f64;
-        let replay_cpu = if job.unsealed > 0 { job.replay_cpu } else { Duration::ZERO };
-        let whole_replay = self.usual_seconds(job.job.span().len());
+        let parts = job.job.independent_tasks.unwrap_or(0) as f64;
+        let replay_cpu =
+            if job.unsealed > 0 { job.cpu[Account::Replays as usize] } else { Duration::ZERO };
+        let whole_replay = self.layout.usual_seconds(job.job.span.len());
         let replays = match is_far_above(replay_cpu, whole_replay * factor) {
             true => replay_cpu.as_secs_f64(),
-            false => self.usual_seconds(job.unsealed_max) * factor,
+            false => self.layout.usual_seconds(job.unsealed_max) * factor,
         };
         let estimate = parts * LOOKUP_COST_MAX.as_secs_f64();
-        // A shift ends by itself. If it sank, the cold queries that its lag causes would keep it behind.
-        let others = if is_far_above(job.pass_cpu, estimate) && !job.job.is_shift() {
-            job.pass_cpu.as_secs_f64()
-        } else {
-            estimate
-        };
-        let others = others + self.scouts_seconds(job);
+        // A resident job ends by itself. If it sank, the cold queries that its lag causes would keep it behind.
+        let others =
+            if is_far_above(job.cpu[Account::Passes as usize], estimate) && !job.job.is_resident {
+                job.cpu[Account::Passes as usize].as_secs_f64()
+            } else {
+                estimate
+            };
+        let others = others + self.forecast_seconds(job);
         let level = level_of(replays + others);
         // A cheap question must not put all the summaries of its series first. Nor may a job lose its summaries to the
         // next of its size just before it ends, because its passes have made it sink.
         let disk_level = level_of(whole_replay * self.prior_cost_factor())
             .max(level.saturating_sub(LEVELS_KEPT_ON_DISK));
-        let tasks = match self.has_summaries() {
-            true if let Some(left) = job.dataflow.sweeps_left() => left.cores,
-            // A race only fills idle cores, and must not keep later queries out.
-            true if job.choice.is_some_and(Choice::uses_scouts) => {
-                job.dataflow.scouts_running().max(USUAL_SCOUTS_CORES)
-            }
-            true => self.layout.checkpoints.len().max(1) * EPOCHS_PER_CHECKPOINT_MAX as usize,
-            false => job.dataflow.final_steps_left(),
-        };
+        let demand = job.plan().demand();
+        let epochs_max = self.layout.checkpoints.len().max(1) * EPOCHS_PER_CHECKPOINT_MAX as usize;
+        let tasks = demand.cores.unwrap_or(epochs_max);
         let is_set_back = job.losses.are_a_setback(self.workers.order.len(), context.now);
         let size = Duration::try_from_secs_f64((replays + others) / cores).unwrap_or_default();
         let patience = PATIENCE_MAX.min((size.div_duration_f64(TICK) * WIDE_PENALTY) as u64);
@@ -130,7 +125,7 @@ impl Planner {
             },
             disk_level,
             ticket: job.standing.ticket,
-            is_cold: job.unsealed > 0 || job.only_scouts(),
+            is_cold: job.unsealed > 0 || demand.forecast.is_some(),
             has_large_share: is_read && (class <= Class::Batch || is_set_back),
             is_patient: !is_narrow && !is_set_back && context.now.since(job.added_at) < patience,
             width: if is_read { (tasks as f64 / cores).min(1.0) as f32 } else { 0.0 },
@@ -152,42 +147,32 @@ impl Planner {
         if self.series.policy == Policy::Index { INDEX_COST_FACTOR } else { 1.0 }
     }
 
-    /// What a job that has only scouts is expected to cost, or more once that is known.
-    fn scouts_seconds(&self, job: &JobEntry) -> f64 {
-        let usual = USUAL_SCOUTS_COST.as_secs_f64().min(self.usual_seconds(job.job.span().len()));
-        let known = job.scout_cpu.as_secs_f64().max(self.scouts_seconds_due(job));
-        if job.only_scouts() { usual.max(known) } else { 0.0 }
-    }
-
-    pub(super) fn scouts_seconds_due(&self, job: &JobEntry) -> f64 {
-        self.usual_seconds(job.dataflow.instructions_to_scout()) / PLAIN_SPEEDUP
-    }
-
-    /// What one core takes to log so many instructions of an ordinary guest.
-    pub(super) fn usual_seconds(&self, instructions: u64) -> f64 {
-        instructions as f64 * self.layout.usual_pace() * TICK.as_secs_f64()
+    /// What the tasks of a plan's own forecast are expected to cost, or more once that is known.
+    fn forecast_seconds(&self, job: &JobEntry) -> f64 {
+        let Some(forecast) = job.plan().demand().forecast else { return 0.0 };
+        let usual =
+            forecast.usual_cpu.as_secs_f64().min(self.layout.usual_seconds(job.job.span.len()));
+        let due = self.layout.usual_seconds(forecast.plain_instructions) / PLAIN_SPEEDUP;
+        usual.max(due).max(job.cpu[Account::Forecast as usize].as_secs_f64())
     }
 
     pub(super) fn unsealed_instructions(&self, id: JobId) -> u64 {
         let job = &self.jobs[&id];
-        if let Some(left) = job.dataflow.sweeps_left() {
-            return left.instructions;
-        }
-        match job.has_begun || !self.has_summaries() || job.only_scouts() {
-            true => job.dataflow.wants.iter().map(|&(span, _)| self.unsealed_in(span)).sum(),
-            false => self.unsealed_in(job.job.span()),
-        }
+        job.plan().demand().instructions_to_log.unwrap_or_else(|| self.unsealed_wants(job))
     }
 
-    pub(super) fn unsealed_in(&self, span: Span) -> u64 {
-        let sealed = self.tiling.overlapping(span).filter(|tile| tile.summary().is_some());
-        span.len() - sealed.map(|tile| tile.span.clipped_to(span).len()).sum::<u64>()
+    /// Until a job has begun, it is taken to want all of its span.
+    pub(super) fn unsealed_wants(&self, job: &JobEntry) -> u64 {
+        match job.has_begun || !self.has_summaries() || !job.may_want_summaries() {
+            true => job.wants.iter().map(|&(span, _)| self.tiling.unsealed_in(span)).sum(),
+            false => self.tiling.unsealed_in(job.job.span),
+        }
     }
 }
 
 impl JobEntry {
     pub(super) fn cpu(&self) -> Duration {
-        self.replay_cpu.saturating_add(self.pass_cpu).saturating_add(self.scout_cpu)
+        self.cpu.into_iter().fold(Duration::ZERO, Duration::saturating_add)
     }
 }
 

@@ -2,17 +2,14 @@
 
 use std::time::Duration;
 
-use contrail_machine::Span;
-
 use super::{
     JobEntry, JobPhase, Move, Planner,
     tiling::{Tile, TileState},
 };
 use crate::{
-    EpochView, Event, JobId, Progress, TICK,
+    AnswerParts, EpochView, Event, JobId, PlanReport, Progress, TICK,
     context::Context,
     message::{Body, JobState, Status},
-    stage::Direction,
     tuning::TRACE_ENTRIES_PER_STATUS_MAX,
 };
 
@@ -20,7 +17,8 @@ impl Planner {
     pub(super) fn send_status(&mut self, id: JobId, context: &mut Context) {
         let job = self.jobs.get_mut(&id).expect("it is planned here");
         let is_admitted = !job.awaits_admission();
-        let (parts, bytes) = if is_admitted { job.dataflow.parts() } else { Default::default() };
+        let AnswerParts { parts, bytes } =
+            if is_admitted { job.plan().answer() } else { Default::default() };
         let state = match (&job.phase, bytes) {
             (JobPhase::Failed(failure), _) => JobState::Failed(failure.clone()),
             (JobPhase::Running, Some(bytes)) => JobState::Complete { bytes },
@@ -35,13 +33,14 @@ impl Planner {
         }
         let job = &self.jobs[&id];
         let is_watched = job.clients.values().any(|client| client.wants_epochs);
-        let may_lag = state == JobState::Running && job.dataflow.ticks_between_plans() > 1;
+        let may_lag = state == JobState::Running && job.ticks_between_plans() > 1;
         let (progress, epochs) = match job.progress.filter(|_| may_lag && !is_watched) {
             Some(progress) => (progress, Vec::new()),
             None => {
-                let epochs = self.epochs(job);
+                let mut epochs = self.epochs(job);
+                let report = self.with_plan(id, context, |plan, it| plan.report(&mut epochs, it));
                 context.work += epochs.len() as u64;
-                (self.progress(id, &epochs, context), epochs)
+                (self.progress(id, &epochs, report), epochs)
             }
         };
         self.jobs.get_mut(&id).expect("it is planned here").progress = may_lag.then_some(progress);
@@ -77,10 +76,8 @@ impl Planner {
     }
 
     fn epochs(&self, job: &JobEntry) -> Vec<EpochView> {
-        if job.only_scouts() {
+        if !job.may_want_summaries() {
             return Vec::new();
-        } else if let Some(views) = job.dataflow.sweep_views(&self.workers) {
-            return views;
         }
         let is_watched = job.clients.values().any(|client| client.wants_epochs);
         let moves = if is_watched { &self.moves[job.moves_before..] } else { &[] };
@@ -106,46 +103,44 @@ impl Planner {
                 instructions_replayed,
                 sealed: matches!(state, TileState::Sealed(..)),
                 reused,
-                backward: job.dataflow.has_crossed(Direction::Backward, span).unwrap_or(true),
-                forward: job.dataflow.has_crossed(Direction::Forward, span).unwrap_or(true),
+                backward: true,
+                forward: true,
                 thefts: count(Move::Theft),
                 retries: count(Move::Retry),
             }
         };
-        self.tiling.overlapping(job.job.span()).map(view).collect()
+        self.tiling.overlapping(job.job.span).map(view).collect()
     }
 
-    fn progress(&self, id: JobId, epochs: &[EpochView], context: &Context) -> Progress {
+    fn progress(&self, id: JobId, epochs: &[EpochView], report: PlanReport) -> Progress {
         let job = &self.jobs[&id];
-        let span = job.job.span();
+        let span = job.job.span;
         let count =
             |holds: fn(&EpochView) -> bool| epochs.iter().filter(|one| holds(one)).count() as u64;
-        let has_pass = |direction| job.dataflow.has_crossed(direction, Span::new(0, 0)).is_some();
         let own = self.workers.assignments.values().filter(|one| one.job == id);
         let reservations = own.clone().map(|one| one.memory_bytes).filter(|&bytes| bytes > 0);
         let mut workers: Vec<_> = epochs.iter().filter_map(|epoch| epoch.worker).collect();
-        workers.extend(own.map(|one| one.worker).chain(job.dataflow.scouts_workers()));
+        workers.extend(own.map(|one| one.worker).chain(report.workers));
         workers.sort_unstable();
         workers.dedup();
         let summaries = self.tiling.overlapping(span).filter_map(|tile| tile.summary());
         let moves = self.moves[job.moves_before..].iter().filter(|(moved, _)| moved.overlaps(span));
         let instructions = if self.has_summaries() { span.len() } else { 0 };
         let replayed: u64 = epochs.iter().map(|epoch| epoch.instructions_replayed).sum();
-        let replayed = replayed.max(job.dataflow.instructions_scouted());
+        let replayed = replayed.max(report.instructions_passed);
         let ticks_left = self.ticks_left(span).min(f64::from(u32::MAX));
         Progress {
             class: (job.phase == JobPhase::Running && !job.awaits_admission())
                 .then_some(job.standing.class),
-            choice: job.choice,
-            has_earned_link: self.has_earned_link(job, context),
+            plan_note: report.note,
             epochs: epochs.len() as u64,
             epochs_sealed: count(|epoch| epoch.sealed),
             epochs_reused: count(|epoch| epoch.reused),
             epochs_moved: moves.count() as u64,
             instructions,
             instructions_replayed: instructions.min(replayed),
-            backward: has_pass(Direction::Backward).then(|| count(|epoch| epoch.backward)),
-            forward: has_pass(Direction::Forward).then(|| count(|epoch| epoch.forward)),
+            backward: report.has_backward_pass.then(|| count(|epoch| epoch.backward)),
+            forward: report.has_forward_pass.then(|| count(|epoch| epoch.forward)),
             workers: workers.len() as u64,
             cpu: job.cpu(),
             replay_left: Duration::try_from_secs_f64(ticks_left * TICK.as_secs_f64())
@@ -153,7 +148,7 @@ impl Planner {
             tasks: reservations.clone().count() as u64,
             memory_bytes: reservations.fold(0, u64::saturating_add),
             disk_bytes: summaries
-                .chain(job.dataflow.files())
+                .chain(job.plan().files())
                 .map(|file| file.bytes)
                 .fold(0, u64::saturating_add),
         }

@@ -11,7 +11,7 @@ use contrail_machine::{InstructionCount, Span};
 use crate::{NodeId, Stored, TaskId};
 
 #[derive(Debug, Default)]
-pub(super) struct Tiling {
+pub struct Tiling {
     tiles: BTreeMap<InstructionCount, Tile>,
     /// Set whenever a sealed tile comes, and whenever one goes.
     pub(super) has_new_summaries: bool,
@@ -19,13 +19,13 @@ pub(super) struct Tiling {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Tile {
-    pub(super) span: Span,
-    pub(super) state: TileState,
+pub struct Tile {
+    pub span: Span,
+    pub state: TileState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum TileState {
+pub enum TileState {
     Planned,
     Replaying(TaskId),
     /// With the planner's serial number at the time, which is zero if no replay was seen.
@@ -34,7 +34,7 @@ pub(super) enum TileState {
 
 impl Tiling {
     /// In the order of the run.
-    pub(super) fn overlapping(&self, span: Span) -> impl DoubleEndedIterator<Item = Tile> {
+    pub fn overlapping(&self, span: Span) -> impl DoubleEndedIterator<Item = Tile> {
         let before = self.tiles.range(..=span.start).next_back();
         let first = before.filter(|(_, tile)| tile.span.end > span.start).map(|(start, _)| *start);
         let first = first.unwrap_or(span.start);
@@ -58,8 +58,14 @@ impl Tiling {
         gaps
     }
 
-    pub(super) fn summary(&self, span: Span) -> Option<Stored> {
+    pub fn summary(&self, span: Span) -> Option<Stored> {
         self.tiles.get(&span.start).filter(|tile| tile.span == span)?.summary()
+    }
+
+    /// How many instructions of `span` have no summary.
+    pub fn unsealed_in(&self, span: Span) -> u64 {
+        let sealed = self.overlapping(span).filter(|tile| tile.summary().is_some());
+        span.len() - sealed.map(|tile| tile.span.clipped_to(span).len()).sum::<u64>()
     }
 
     /// Takes the place of any planned tiles. An empty span is ignored.
@@ -111,7 +117,7 @@ impl Tiling {
 }
 
 impl Tile {
-    pub(super) fn summary(&self) -> Option<Stored> {
+    pub fn summary(&self) -> Option<Stored> {
         match self.state {
             TileState::Sealed(file, _) => Some(file),
             _ => None,

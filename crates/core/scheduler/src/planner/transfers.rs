@@ -39,7 +39,7 @@ impl Transfers {
 
 impl Planner {
     /// A task at `reader` could not fetch a file from `holder`.
-    pub(super) fn blame_transfer(&mut self, [reader, holder]: [NodeId; 2], context: &Context) {
+    pub(super) fn blame_transfer(&mut self, [reader, holder]: [NodeId; 2], context: &mut Context) {
         let is_lasting = self.transfers.note([reader, holder], context.now);
         if !is_lasting || !self.workers.is_live(reader) || !self.workers.is_live(holder) {
             return;
@@ -55,7 +55,7 @@ impl Planner {
     }
 
     /// The client cannot be left out, so the holder is. A client that keeps failing turns to its own node.
-    pub(super) fn blame_delivery(&mut self, [client, holder]: [NodeId; 2], context: &Context) {
+    pub(super) fn blame_delivery(&mut self, [client, holder]: [NodeId; 2], context: &mut Context) {
         self.transfers.note([client, holder], context.now);
         if client == context.id {
             self.transfers.needs_own_worker = true;
@@ -68,7 +68,7 @@ impl Planner {
 
     /// Leaves the worker out, for longer than the last time if that was lately. If the `other` end had
     /// to be spared, its record counts too: should it be the one that is cut off, it is soon alone.
-    pub(super) fn exclude(&mut self, worker: NodeId, other: Option<NodeId>, context: &Context) {
+    pub(super) fn exclude(&mut self, worker: NodeId, other: Option<NodeId>, context: &mut Context) {
         let spared = other.filter(|&other| other == context.id && self.transfers.needs_own_worker);
         let mut doublings = 0;
         for id in [worker].into_iter().chain(spared) {
@@ -86,6 +86,6 @@ impl Planner {
             None => FIRST_EXCLUSION << doublings,
         };
         self.workers.view(worker).excluded_until = context.now.after(ticks.min(EXCLUSION_MAX));
-        self.lose_worker(worker, "it cannot reach another node or the store", context.now);
+        self.lose_worker(worker, "it cannot reach another node or the store", context);
     }
 }

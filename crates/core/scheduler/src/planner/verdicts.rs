@@ -5,7 +5,7 @@ use std::{
     mem::{Discriminant, discriminant},
 };
 
-use super::workers::{View, Workers};
+use super::workers::{Assignment, View, Workers};
 use crate::{
     Failure, NodeId,
     policy::next_reservation,
@@ -51,6 +51,13 @@ impl Appetite {
         }
         self.too_small_bytes = self.too_small_bytes.max(memory.worker_bytes);
         memory.worker_bytes >= workers.largest_bytes()
+    }
+}
+
+impl Memory {
+    pub(super) fn of(task: &Assignment, workers: &Workers) -> Memory {
+        let worker_bytes = workers.views[&task.worker].capacity.size.task_memory_bytes;
+        Memory { asked_bytes: task.memory_bytes_min, had_bytes: task.memory_bytes, worker_bytes }
     }
 }
 

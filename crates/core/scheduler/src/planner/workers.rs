@@ -14,12 +14,12 @@ use super::{
     verdicts::Appetite,
 };
 use crate::{
-    Blob, BlobId, Event, JobId, Member, NodeId, NodeSize, Phase, StoreAccess, Stored, Task, TaskId,
-    Work,
+    Blob, BlobId, Event, JobId, Member, NodeId, NodeSize, Phase, Profile, ReplayOrder, RetryKey,
+    StoreAccess, Stored, TaskId, TaskSpec,
     context::Context,
-    message::{Body, Capacity, JobOrder, Orders, ReplayReport, Scope, TaskOrder, TaskReport},
-    scouting::MessageBudget,
-    sweep::Bookmark,
+    message::{
+        Body, Capacity, JobOrder, MessageBudget, Orders, ReplayReport, Scope, TaskOrder, TaskReport,
+    },
     tuning::{CONFIRMATION_LASTS, WORK_PER_TASK},
     units::Tick,
 };
@@ -72,7 +72,7 @@ pub(super) struct View {
     pub(super) rejected: BTreeSet<TaskId>,
     pub(super) inventory_version: u64,
     pub(super) inventory: BTreeMap<BlobId, (Span, Stored)>,
-    pub(super) bookmarks: BTreeMap<JobId, Bookmark>,
+
     /// Each with the sequence number of the first orders that named it.
     pub(super) deletions: BTreeMap<BlobId, Option<u64>>,
     /// The planner evicts nothing that it wants there before this, having lately stood in line.
@@ -96,7 +96,7 @@ pub(super) struct Assignment {
     pub(super) job: JobId,
     pub(super) rank: u64,
     /// `None` once the worker has it.
-    pub(super) unconfirmed: Option<Arc<Task>>,
+    pub(super) unconfirmed: Option<Arc<TaskSpec>>,
     /// The sequence number of the first orders that had it.
     pub(super) first_sent: Option<u64>,
     pub(super) assigned_at: Tick,
@@ -107,7 +107,9 @@ pub(super) struct Assignment {
     /// By its worker's clock, since it started.
     pub(super) ran: Duration,
     pub(super) replay: Option<Replay>,
-    pub(super) uses_graph: bool,
+    pub(super) span: Option<Span>,
+    pub(super) profile: Profile,
+    pub(super) retry_key: Option<RetryKey>,
     /// See [`Workers::last_resort`]. It is not taken from its worker for slowness, or it would come straight back.
     pub(super) is_last_resort: bool,
     /// The visit before it, until the planner has heard of that one's end.
@@ -116,8 +118,6 @@ pub(super) struct Assignment {
     pub(super) hands_to: Option<NodeId>,
     pub(super) supplied: Option<Blob>,
     pub(super) is_routine: bool,
-    /// It is a sweep that was ordered without its frontier, and has not been supplied with it.
-    pub(super) lacks_frontier: bool,
     /// As it was ordered.
     subject: Subject,
 }
@@ -174,6 +174,10 @@ impl Workers {
 
     pub(super) fn view(&mut self, id: NodeId) -> &mut View {
         self.views.get_mut(&id).expect("it is a worker")
+    }
+
+    pub(super) fn assignment(&mut self, id: TaskId) -> &mut Assignment {
+        self.assignments.get_mut(&id).expect("it is assigned")
     }
 
     pub(super) fn is_live(&self, id: NodeId) -> bool {
@@ -249,7 +253,7 @@ impl Workers {
 
     /// Tells a visit where the next one waits. With none to wait, it reports its end at once.
     pub(super) fn route(&mut self, visit: TaskId, next: Option<NodeId>) {
-        let assignment = self.assignments.get_mut(&visit).expect("it is assigned");
+        let assignment = self.assignment(visit);
         let (worker, before) =
             (assignment.worker, std::mem::replace(&mut assignment.hands_to, next));
         self.view(worker).must_send |= before != next;
@@ -265,21 +269,23 @@ impl Workers {
         &mut self,
         worker: NodeId,
         (job, rank): (JobId, u64),
-        task: Task,
+        task: TaskSpec,
         context: &mut Context,
     ) -> TaskId {
         let id = TaskId { planner: context.id, serial: context.next_serial() };
         context.work += WORK_PER_TASK;
-        let (name, span) = (task.work.name().to_owned(), task.work.span());
+        let (name, span) = (task.name.clone(), task.span);
         self.events.push((job, Event::Assigned { task: id, name, span, worker }));
         let mut assignment = Assignment::new(worker, (job, rank), context.now);
-        if let Work::Replay { recording, span, .. } = task.work {
+        if let Some(ReplayOrder { recording, span, .. }) = task.replay {
             assignment.replay = Some(Replay { recording, span, report: None, split: None });
         }
-        (assignment.memory_bytes_min, assignment.awaits) = (task.memory_bytes_min, task.awaits);
+        assignment.memory_bytes_min = task.memory_bytes_min;
+        // One that starts early runs meanwhile, and does not end with the task that it awaits.
+        assignment.awaits = task.awaits.filter(|_| !task.profile.starts_early);
         task.awaits.into_iter().for_each(|earlier| self.route(earlier, Some(worker)));
-        assignment.subject = Subject::of(&task.work, rank);
-        assignment.uses_graph = task.work.uses_graph();
+        (assignment.subject, assignment.span, assignment.profile) =
+            (task.subject(rank), span, task.profile);
         assignment.unconfirmed = Some(Arc::new(task));
         self.insert(id, assignment);
         id
@@ -293,13 +299,9 @@ impl Workers {
         self.assignments.insert(id, assignment);
     }
 
-    pub(super) fn mark_last_resort(&mut self, id: TaskId) {
-        self.assignments.get_mut(&id).expect("it is assigned").is_last_resort = true;
-    }
-
     /// Puts a replay on the account of another job.
     pub(super) fn charge(&mut self, id: TaskId, (job, rank): (JobId, u64)) {
-        let assignment = self.assignments.get_mut(&id).expect("it is assigned");
+        let assignment = self.assignment(id);
         if assignment.job != job || assignment.rank == 0 {
             let has_changed = (assignment.job, assignment.rank) != (job, rank);
             (assignment.job, assignment.rank) = (job, rank);
@@ -329,7 +331,7 @@ impl Workers {
         if let Some(view) = self.views.get_mut(&file.node) {
             view.deletions.entry(file.id).or_default();
             view.inventory.remove(&file.id);
-            view.bookmarks.retain(|_, bookmark| bookmark.blob.stored() != Some(file));
+
             view.must_send = true;
         }
     }
@@ -370,12 +372,14 @@ impl Workers {
             let fits = |id: &TaskId| {
                 let Assignment { unconfirmed, first_sent, .. } = &self.assignments[id];
                 // A task that the worker may have heard of would be withdrawn by being left out.
-                unconfirmed.as_ref().is_none_or(|task| budget.admits(&task.work, task))
+                unconfirmed
+                    .as_ref()
+                    .is_none_or(|task| !task.profile.is_bulky || budget.has_room_for(task))
                     || first_sent.is_some()
             };
             let sent = Vec::from_iter(view.tasks.iter().copied().filter(fits));
             for order in &mut jobs {
-                order.waypoint.take_if(|waypoint| !budget.has_room_for(waypoint));
+                order.savepoint.take_if(|savepoint| !budget.has_room_for(savepoint));
             }
             let tasks = sent.iter().map(|id| self.assignments[id].order(*id));
             let orders = Orders {
@@ -433,13 +437,6 @@ impl View {
         held.fold(self.capacity.room.bytes, u64::saturating_sub)
     }
 
-    /// Leaves out those that it is about to delete.
-    pub(super) fn set_bookmarks(&mut self, worker: NodeId, reported: Vec<(JobId, Bookmark)>) {
-        let is_kept = |file: Stored| file.node == worker && !self.deletions.contains_key(&file.id);
-        let kept = reported.into_iter().filter(|(_, it)| it.blob.stored().is_none_or(is_kept));
-        self.bookmarks = kept.collect();
-    }
-
     pub(super) fn avoid_until(&mut self, until: Tick) {
         self.avoided_until = self.avoided_until.max(until);
     }
@@ -469,15 +466,22 @@ impl Assignment {
             cpu: Duration::ZERO,
             ran: Duration::ZERO,
             replay: None,
-            uses_graph: false,
+            span: None,
+            profile: Profile::default(),
+            retry_key: None,
             is_last_resort: false,
             awaits: None,
             hands_to: None,
             supplied: None,
             is_routine: false,
-            lacks_frontier: false,
+
             subject: Subject::replay(Span::new(0, 0)),
         }
+    }
+
+    /// Whether the job's plan has started it. Replays are the planner's own.
+    pub(super) fn is_planned_by(&self, job: JobId) -> bool {
+        self.job == job && self.replay.is_none()
     }
 
     /// Whether a worker with such access to the store keeps it, though others have better.

@@ -5,7 +5,7 @@
 //! refusal, and so the queue shrinks once more jobs are refused than end.
 //!
 //! A job that needs no replay and finds no place is refused only after a trial has shown that it is not cheap.
-//! One that waits for its graph can have no trial. It is *booked* for as long as recent reads took, and then gives its
+//! A placeholder for a read can have no trial. It is *booked* for as long as recent reads took, and then gives its
 //! place up, so such jobs are admitted at the rate at which the cores can read.
 
 use std::{
@@ -15,7 +15,7 @@ use std::{
 
 use super::{OrderedJob, Worker};
 use crate::{
-    Class, Job, JobId, Method, QueryId, TICK, TaskId, UserId,
+    Class, JobId, JobSpec, QueryId, TICK, TaskId, UserId,
     context::Context,
     policy::{
         ASKS_AGAIN_WITHIN, BOOKED_READS_LAST, CROWD, LOOKUP_COST_MAX, QUEUE_PLACES, READS_AVERAGED,
@@ -38,10 +38,10 @@ pub(super) enum Vote {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum QueueId {
     Passes(Class),
-    GraphReads(Class),
+    Reads(Class),
     Inspections,
     Followers,
-    UnaskedLinks,
+    Unasked,
 }
 
 /// What a queue remembers beside its jobs.
@@ -56,7 +56,7 @@ pub(super) struct Queue {
     users: BTreeMap<UserId, User>,
     /// What its reads have lately cost.
     usual_cost: Option<Duration>,
-    /// For each accepted query that has waited for its graph, the tick at which its read would have ended.
+    /// For each accepted placeholder of a query, the tick at which its read would have ended.
     booked_until: BTreeMap<QueryId, f64>,
 }
 
@@ -128,7 +128,7 @@ impl Worker {
         if ended.is_costly() {
             queue.refusals.pop_front();
         }
-        if matches!(ended.job.method, Method::Read { .. }) {
+        if matches!(ended.queue, QueueId::Reads(_)) && !ended.job.is_placeholder {
             let usual = queue.usual_cost.unwrap_or(cost);
             queue.usual_cost = Some(usual - usual / READS_AVERAGED + cost / READS_AVERAGED);
         }
@@ -174,7 +174,9 @@ impl Worker {
 
     fn book_awaited_reads(&mut self, context: &Context) {
         for (&id, job) in self.sessions.values().flat_map(|session| &session.jobs) {
-            let Method::AwaitGraph { parts } = job.job.method else { continue };
+            let Some(parts) = job.job.independent_tasks.filter(|_| job.job.is_placeholder) else {
+                continue;
+            };
             let queue = self.admission_queues.entry(job.queue).or_default();
             if job.is_accepted()
                 && !job.is_standby(context)
@@ -197,8 +199,7 @@ impl Worker {
 
     /// One query's worth, if this worker has lately refused any.
     pub(crate) fn cores_refused(&self) -> u64 {
-        let mut asked =
-            self.admission_queues.iter().filter(|(id, _)| **id != QueueId::UnaskedLinks);
+        let mut asked = self.admission_queues.iter().filter(|(id, _)| **id != QueueId::Unasked);
         let has_refused = asked.any(|(_, queue)| queue.refused_at.is_some());
         if has_refused { self.limits.cores_per_query.into() } else { 0 }
     }
@@ -228,7 +229,7 @@ impl Worker {
             queue.count_against(user, counted.map(|(_, job)| job.job.user))
         };
         let (refusals, age) = (queue.refusals_before(user), context.now.since(new.came_at));
-        let is_read = matches!(new.queue, QueueId::GraphReads(_));
+        let is_read = matches!(new.queue, QueueId::Reads(_));
         let delays_another = !is_joiner && self.would_overtake_late_query(new, accepted);
         let is_burst = !is_read && !is_joiner && rivals(&|_| true) >= SHORT_QUEUE_PLACES;
         let is_short = delays_another || is_burst;
@@ -320,8 +321,8 @@ impl OrderedJob {
         if !self.job.is_one_task() {
             return self.standing.width;
         }
-        // Most narrow reads end within their trials. One that waits for its graph can have none.
-        let is_slight = self.job.awaits_graph() && self.job.best_class == Class::Lookup;
+        // Most narrow reads end within their trials. A placeholder can have none.
+        let is_slight = self.job.is_placeholder && self.job.best_class == Class::Lookup;
         let jobs_per_core = if is_slight { JOINERS_PER_PLACE } else { 1 };
         f32::from(!self.is_standby(context))
             / (context.limits.cores as usize * jobs_per_core) as f32
@@ -351,28 +352,27 @@ impl OrderedJob {
 }
 
 impl QueueId {
-    pub(super) fn of(job: &Job, class: Class) -> QueueId {
-        match job.method {
-            Method::Read { .. } if job.replayed_by_read().is_some() => QueueId::Inspections,
-            Method::Read { .. } | Method::AwaitGraph { .. } => QueueId::GraphReads(job.best_class),
-            Method::Inspect { .. } => QueueId::Inspections,
-            Method::Follow { .. } => QueueId::Followers,
-            _ if job.is_unasked => QueueId::UnaskedLinks,
-            _ => QueueId::Passes(class),
+    pub(super) fn of(job: &JobSpec, class: Class) -> QueueId {
+        match job.queue {
+            crate::Queue::Reads => QueueId::Reads(job.best_class),
+            crate::Queue::Inspections => QueueId::Inspections,
+            crate::Queue::Followers => QueueId::Followers,
+            crate::Queue::Passes if job.is_unasked => QueueId::Unasked,
+            crate::Queue::Passes => QueueId::Passes(class),
         }
     }
 }
 
 impl Queue {
-    /// Booked queries have had their places, and stand in nobody's way when their graph comes. A new one wants the
+    /// Booked queries have had their places, and stand in nobody's way when their read comes. A new one wants the
     /// cores only later. So either kind competes with a read only once that has lasted long.
     fn competes_with(&self, accepted: &OrderedJob, new: &OrderedJob, now: Tick) -> bool {
         let booked_until = self.booked_until.get(&accepted.arrival.1.query);
-        if accepted.job.awaits_graph() {
+        if accepted.job.is_placeholder {
             let is_booked = booked_until.is_some_and(|&until| until > now.after(1).0 as f64);
-            return new.job.awaits_graph() && is_booked;
+            return new.job.is_placeholder && is_booked;
         }
-        (booked_until.is_none() && !new.job.awaits_graph())
+        (booked_until.is_none() && !new.job.is_placeholder)
             || now.since(accepted.came_at) > BOOKED_READS_LAST
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use super::{Worker, admission::Vote, entry::State};
 use crate::{
-    Class, Effect, Event, Grant, JobId, Output, Phase, Stage, TaskId, Work,
+    Class, Effect, Event, Footprint, Grant, JobId, Output, Phase, TaskId,
     context::Context,
     policy::SHORT_TASKS_FIRST_EVERY,
     tuning::{LOOKUPS_PER_CORE, YIELDING_LASTS_MAX},
@@ -15,11 +15,11 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Priority {
     pub(super) level: u32,
-    /// A follower's lookup goes before all others, since every query about its run's news waits for it.
-    is_behind_followers: bool,
+    /// A [resident](crate::JobSpec::is_resident) job's lookup goes before all others, which may be waiting for it.
+    is_behind_residents: bool,
     /// Passes go before replays, since they are short and free the summaries that they cross. But the rows of a
     /// job that waits for a replay stand among the replays: they may wait for their reader, and it for that replay.
-    /// A sweep is a pass once it has its frontier. Workers may disagree on the arrivals, and the sweeps that wait in two
+    /// A task that logs is a pass once it has its handover. Workers may disagree on the arrivals, and the tasks that wait in two
     /// jobs could otherwise each hold the memory for which the other's first one waits.
     is_among_replays: bool,
     pub(super) arrival: Arrival,
@@ -77,14 +77,14 @@ impl Worker {
                 else {
                     continue;
                 };
-                let (standing, is_replay) = (job.standing, entry.task.work.logs_in_bulk());
-                let is_rows = matches!(entry.task.work, Work::Epochs { stage: Stage::Rows, .. });
-                let is_fed_sweep = matches!(entry.task.work, Work::Sweep { frontier: Some(_), .. });
+                let (standing, is_replay) = (job.standing, entry.task.logs_in_bulk());
+                let (is_rows, is_fed) =
+                    (entry.task.profile.waits_for_reader, entry.task.carried.is_some());
                 let is_on_trial = job.vote != Vote::Admitted;
                 let priority = Priority {
                     level: if is_on_trial { 0 } else { standing.level },
-                    is_behind_followers: !job.job.is_shift() || standing.class != Class::Lookup,
-                    is_among_replays: (is_replay && !is_fed_sweep) || (is_rows && standing.is_cold),
+                    is_behind_residents: !job.job.is_resident || standing.class != Class::Lookup,
+                    is_among_replays: (is_replay && !is_fed) || (is_rows && standing.is_cold),
                     arrival: job.arrival,
                     rank: order.rank,
                     class: if is_on_trial { Class::Lookup } else { standing.class },
@@ -202,8 +202,8 @@ impl Worker {
     /// Whether new replays and reads should leave room for those of another job.
     fn is_memory_contested(&self, queue: &[(Priority, TaskId)]) -> bool {
         let is_large = |(priority, id): &&(Priority, TaskId)| {
-            let work = &self.tasks[id].task.work;
-            !priority.is_lookup() && (work.logs_in_bulk() || matches!(work, Work::Read { .. }))
+            let footprint = self.tasks[id].task.profile.footprint;
+            !priority.is_lookup() && matches!(footprint, Footprint::Logging | Footprint::Large)
         };
         let mut levels = queue.iter().filter(is_large).map(|(priority, _)| priority.level);
         self.shares.are_contested()
@@ -217,7 +217,7 @@ impl Worker {
             if priority.is_far_below(level) || priority.is_lookup() {
                 continue;
             }
-            let entry = self.tasks.get(id).filter(|entry| !entry.awaits_frontier());
+            let entry = self.tasks.get(id).filter(|entry| !entry.awaits_handover());
             match entry.map(|entry| &entry.state) {
                 Some(State::Waiting) => return 0,
                 Some(State::Running | State::Suspended) => idle = idle.saturating_sub(1),
@@ -227,8 +227,7 @@ impl Worker {
         idle
     }
 
-    /// Whether the task has written more text than its client has been able to take, or is a sweep that waits
-    /// for its frontier.
+    /// Whether the task has written more text than its client has been able to take, or waits for a handover.
     pub(super) fn is_held_back(&self, id: TaskId) -> bool {
         let files = self.tasks[&id].outputs.iter().rev().filter_map(|output| match output {
             Output::Text { blob, .. } => blob.stored(),
@@ -236,7 +235,7 @@ impl Worker {
         });
         let unread = files.take_while(|file| self.scratch.contains_key(&file.id));
         unread.map(|file| file.bytes).sum::<u64>() > self.limits.unread_text_bytes
-            || self.tasks[&id].awaits_frontier()
+            || self.tasks[&id].awaits_handover()
     }
 
     /// If the task's memory is not there now, takes it from others, provided that they have enough.
@@ -351,10 +350,7 @@ impl Worker {
         if entry.state != State::Waiting {
             return self.grow(id, (class, bytes), context);
         }
-        // All later stages wait for a serial one, so it may crowd the tasks beside it.
-        let is_serial = entry.task.work.is_sweep()
-            || matches!(entry.task.work, Work::Follow { duty: crate::Duty::Follow, .. })
-            || matches!(entry.task.work, Work::Epochs { stage, .. } if stage.is_serial());
+        let is_serial = entry.task.profile.is_serial;
         let threads = if is_serial { cores } else { 1 + cores.saturating_sub(tasks_queued) };
         self.start(id, class, (bytes, threads as u32), context);
     }

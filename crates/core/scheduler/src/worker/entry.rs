@@ -6,7 +6,7 @@ use contrail_machine::{InstructionCount, Span};
 
 use super::handovers::Relay;
 use crate::{
-    Job, JobId, Output, Phase, Position, TICK, Task, TaskError, TaskId, Work,
+    JobId, JobSpec, Output, Phase, Position, ReplayOrder, TICK, TaskError, TaskId, TaskSpec,
     message::{ReplayReport, TaskReport},
     policy::LOOKUP_COST_MAX,
     tuning::{CONFIRMATION_LASTS, PACE_DECAY, PACE_TICKS_MIN, PLAIN_SPEEDUP},
@@ -16,8 +16,8 @@ use crate::{
 #[derive(Debug)]
 pub(super) struct Entry {
     pub(super) job_id: JobId,
-    pub(super) job: Arc<Job>,
-    pub(super) task: Arc<Task>,
+    pub(super) job: Arc<JobSpec>,
+    pub(super) task: Arc<TaskSpec>,
     pub(super) state: State,
     /// All but summaries, which belong to their series.
     pub(super) outputs: Vec<Output>,
@@ -67,11 +67,8 @@ pub(super) struct ReplayMeter {
 }
 
 impl Entry {
-    pub(super) fn new(job_id: JobId, job: Arc<Job>, task: Arc<Task>) -> Entry {
-        let replay = match task.work {
-            Work::Replay { span, .. } => Some(ReplayMeter::new(span)),
-            _ => None,
-        };
+    pub(super) fn new(job_id: JobId, job: Arc<JobSpec>, task: Arc<TaskSpec>) -> Entry {
+        let replay = task.replay.as_ref().map(|replay| ReplayMeter::new(replay.span));
         let (outputs, memory_bytes, wanted_bytes, started_at, ran, cpu) = Default::default();
         let state = State::Waiting;
         Entry {
@@ -103,7 +100,7 @@ impl Entry {
 
     /// Whether it has cost so little that it may well end soon.
     pub(super) fn is_short(&self) -> bool {
-        !self.task.work.logs_in_bulk() && self.cpu < LOOKUP_COST_MAX
+        !self.task.logs_in_bulk() && self.cpu < LOOKUP_COST_MAX
     }
 
     pub(super) fn is_yielding(&self, now: Tick) -> bool {
@@ -135,14 +132,11 @@ impl Entry {
 
     /// Makes a task that was preempted ready to start again. A replay keeps what it has sealed.
     pub(super) fn restart(&mut self) {
-        if let (Some(meter), &Work::Replay { recording, ref cuts, bytes_max, memory_divisor, .. }) =
-            (&self.replay, &self.task.work)
-        {
+        if let (Some(meter), Some(replay)) = (&self.replay, &self.task.replay) {
             let end = meter.report.position.end;
             let span = Span { start: meter.report.unsealed_from, end };
-            let work =
-                Work::Replay { recording, span, cuts: cuts.clone(), bytes_max, memory_divisor };
-            self.task = Arc::new(Task { work, ..*self.task });
+            let rest = ReplayOrder { span, ..replay.clone() };
+            self.task = Arc::new(TaskSpec::of_replay(rest, self.task.memory_bytes_min));
             self.replay = Some(ReplayMeter::new(span));
             if span.is_empty() {
                 self.state = State::Ended(Ok(()));

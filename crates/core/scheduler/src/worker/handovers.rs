@@ -11,7 +11,7 @@ use super::{
     entry::{Entry, State},
 };
 use crate::{
-    Blob, Effect, NodeId, Output, TaskId, Work,
+    Blob, Effect, NodeId, Output, TaskId,
     context::Context,
     message::{Body, TaskOrder},
     tuning::{EARLY_HANDOVERS_MAX, GREETING_LASTS, ROUTINE_VISIT_COST_MAX, SUSPECT_AFTER},
@@ -33,8 +33,8 @@ pub(super) struct Relay {
     /// The planner had to give it what it starts from, so its own handover may well be lost too.
     was_supplied: bool,
     is_next_remote: bool,
-    /// It is a sweep that has its blocks, and has yet to be given its frontier.
-    wants_frontier: bool,
+    /// It has started early, and now stands still until it is given the handover.
+    wants_handover: bool,
 }
 
 impl Handovers {
@@ -56,9 +56,9 @@ impl Worker {
         }
     }
 
-    pub(crate) fn task_awaits_frontier(&mut self, id: TaskId, context: &mut Context) {
+    pub(crate) fn task_awaits_handover(&mut self, id: TaskId, context: &mut Context) {
         let entry = self.tasks.get_mut(&id).expect("only a running task waits");
-        entry.relay.wants_frontier = true;
+        entry.relay.wants_handover = true;
         entry.supply(id, context);
         self.has_changed = true;
     }
@@ -88,18 +88,10 @@ impl Entry {
     /// only the planner can end it.
     pub(super) fn hand_over(&mut self, id: TaskId, context: &mut Context) {
         let next = self.relay.hands_to.filter(|&next| Some(next) != self.relay.handed_to);
-        let (Some(next), job) = (next, &self.job) else { return };
-        let direction = match self.task.work {
-            Work::Epochs { stage, .. } => stage.direction(),
-            _ => job.sweep_direction(),
-        };
-        let has_seeds_ahead = || {
-            let rest = self.task.work.span().map(|span| direction.beyond(span, job.span()));
-            rest.is_some_and(|rest| rest.overlaps(job.seeds(direction)))
-        };
+        let Some(next) = next else { return };
         for output in &self.outputs {
             if let Output::Carried { blob, is_empty } = output
-                && (!is_empty || has_seeds_ahead())
+                && (!is_empty || self.task.profile.always_hands_over)
             {
                 context.send(next, Body::Handover(id, blob.clone()));
                 self.relay.handed_to = Some(next);
@@ -113,39 +105,35 @@ impl Entry {
         let Relay { hands_to, handed_to, was_supplied, is_next_remote, .. } = self.relay;
         self.state == State::Ended(Ok(()))
             && is_next_remote
-            && !self.task.work.is_sweep()
+            && !self.task.profile.starts_early
             && handed_to == hands_to
             && !was_supplied
             && self.cpu < ROUTINE_VISIT_COST_MAX
     }
 
-    /// Whether it cannot start before the visit that it awaits has handed over. A sweep can.
+    /// Whether it cannot start before the visit that it awaits has handed over.
     pub(super) fn is_ordered_ahead(&self) -> bool {
-        self.task.awaits.is_some() && !self.task.work.is_sweep()
+        self.task.awaits.is_some() && !self.task.profile.starts_early
     }
 
-    /// Such a sweep keeps its memory, but has no use for a core.
-    pub(super) fn awaits_frontier(&self) -> bool {
-        self.relay.wants_frontier && self.has_memory()
+    /// Such a task keeps its memory, but has no use for a core.
+    pub(super) fn awaits_handover(&self) -> bool {
+        self.relay.wants_handover && self.has_memory()
     }
 
     fn supply(&mut self, id: TaskId, context: &mut Context) {
-        if let Work::Sweep { frontier: Some(frontier), .. } = &self.task.work
-            && self.awaits_frontier()
+        if let Some(carried) = &self.task.carried
+            && self.awaits_handover()
         {
-            self.relay.wants_frontier = false;
+            self.relay.wants_handover = false;
             if self.state != State::Dying {
-                context.effects.push(Effect::Supply(id, frontier.clone()));
+                context.effects.push(Effect::Supply(id, carried.clone()));
             }
         }
     }
 
     fn start_from(&mut self, blob: Blob) {
         let task = Arc::make_mut(&mut self.task);
-        task.awaits = None;
-        if let Work::Epochs { carried, .. } | Work::Sweep { frontier: carried, .. } = &mut task.work
-        {
-            *carried = Some(blob);
-        }
+        (task.awaits, task.carried) = (None, Some(blob));
     }
 }

@@ -1,15 +1,15 @@
 //! Runs what planners order, and tells them how it goes.
 
 mod admission;
-mod bookmarks;
+
 mod dispatch;
 mod entry;
-#[cfg(test)]
-mod follower_tests;
+
 mod handovers;
 mod health;
 mod pool;
 mod room;
+mod savepoints;
 mod shares;
 mod summaries;
 
@@ -23,27 +23,25 @@ use contrail_machine::InstructionCount;
 
 use self::{
     admission::{Queue, QueueId, Vote},
-    bookmarks::Bookmarks,
     dispatch::{Arrival, Priority},
     entry::{Entry, State},
     handovers::Handovers,
     health::Health,
     pool::Pool,
+    savepoints::Savepoints,
     shares::Shares,
     summaries::Summaries,
 };
 use crate::{
-    Admission, BlobId, Effect, Failure, Job, JobId, Limits, NodeId, Output, Position, Series,
-    StoreAccess, Task, TaskError, TaskId, Work,
+    Admission, BlobId, Effect, Failure, JobId, JobSpec, Limits, NodeId, Output, Position,
+    ReplayOrder, Series, StoreAccess, TaskError, TaskId, TaskSpec,
     context::Context,
     message::{
-        Body, Capacity, Casualty, JobOrder, Orders, Report, Room, Scope, Standing, TaskOrder,
+        Body, Capacity, Casualty, JobOrder, MessageBudget, Orders, Report, Room, Scope, Standing,
+        TaskOrder,
     },
-    scouting::MessageBudget,
-    sweep::Bookmark,
     tuning::{LOOKUPS_PER_CORE, ORPHAN_LASTS},
     units::Tick,
-    waypoint::Waypoint,
 };
 
 #[derive(Debug)]
@@ -62,8 +60,7 @@ pub(crate) struct Worker {
     /// The files that tasks have made for their jobs, with their sizes.
     scratch: BTreeMap<BlobId, (Owner, u64)>,
     handovers: Handovers,
-    bookmarks: Bookmarks<Bookmark>,
-    waypoints: Bookmarks<Waypoint>,
+    savepoints: Savepoints,
     pool: Pool,
     shares: Shares,
     admission_queues: BTreeMap<QueueId, Queue>,
@@ -108,7 +105,7 @@ struct Session {
 /// A job, as one session has ordered it.
 #[derive(Debug)]
 struct OrderedJob {
-    job: Arc<Job>,
+    job: Arc<JobSpec>,
     standing: Standing,
     /// By its first planner's ticket, so a query keeps its place when that or its coordinator is lost.
     arrival: Arrival,
@@ -133,8 +130,7 @@ impl Worker {
             queue: Vec::new(),
             scratch: BTreeMap::new(),
             handovers: Handovers::default(),
-            bookmarks: Bookmarks::new(),
-            waypoints: Bookmarks::new(),
+            savepoints: Savepoints::default(),
             pool: Pool::new(limits),
             shares: Shares::default(),
             admission_queues: BTreeMap::new(),
@@ -153,8 +149,7 @@ impl Worker {
             }
         }
         self.handovers.tick(now);
-        self.bookmarks.tick(context);
-        self.waypoints.tick(context);
+        self.savepoints.tick(now);
         self.health.tick(context);
         self.tick_shares(context);
         self.tick_admission(now);
@@ -192,7 +187,6 @@ impl Worker {
             if self.scratch.remove(&blob).is_some() {
                 context.effects.push(Effect::Delete(blob));
             } else {
-                self.bookmarks.delete(blob, context);
                 self.session(id).evicted.insert(blob);
             }
         }
@@ -218,7 +212,7 @@ impl Worker {
         assert!(entry.has_memory(), "only a running task emits");
         let (owner, series) = ((id.planner, entry.job_id), entry.job.series);
         if let (Output::Summary(span, file), Some(meter)) = (&output, &mut entry.replay) {
-            meter.has_missed_cut |= matches!(&entry.task.work, Work::Replay { cuts, .. }
+            meter.has_missed_cut |= matches!(&entry.task.replay, Some(ReplayOrder { cuts, .. })
                 if cuts.iter().any(|&cut| span.start < cut && cut < span.end));
             if !meter.has_missed_cut {
                 meter.report.unsealed_from = span.end;
@@ -228,23 +222,12 @@ impl Worker {
                 // The task is about to end. Summaries that are reported together can share tasks.
                 return;
             }
-        } else if let (Output::Result(blob), &Work::Bookmark { mark, .. }) =
-            (&output, &entry.task.work)
-        {
-            let bookmark = Bookmark { mark, blob: blob.clone() };
-            self.bookmarks.insert(
-                entry.job_id.query,
-                entry.job.clone(),
-                bookmark,
-                blob.stored(),
-                context,
-            );
         } else {
             self.scratch.extend(output.stored().map(|file| (file.id, (owner, file.bytes))));
             let is_text = matches!(output, Output::Text { .. });
             entry.outputs.push(output);
             entry.hand_over(id, context);
-            if !is_text && !entry.task.work.is_sweep() {
+            if !is_text && !entry.task.profile.starts_early {
                 // The planner has no use for it until the task has ended.
                 return;
             }
@@ -353,7 +336,7 @@ impl Worker {
     pub(crate) fn load(&self) -> Load {
         let count = |state: State| self.tasks.values().filter(|entry| entry.state == state).count();
         let ordered_ahead = self.tasks.values().filter(|entry| entry.is_ordered_ahead()).count();
-        let is_replaying = |entry: &&Entry| entry.task.work.logs_in_bulk() && entry.has_memory();
+        let is_replaying = |entry: &&Entry| entry.task.logs_in_bulk() && entry.has_memory();
         Load {
             jobs: self.sessions.values().map(|session| session.jobs.len()).sum(),
             tasks_running: count(State::Running),
@@ -362,8 +345,7 @@ impl Worker {
             reserved_bytes: self.pool.reserved_bytes(),
             summaries: self.summaries.count(),
             summary_bytes: self.summaries.bytes(),
-            scratch_bytes: self.scratch.values().map(|file| file.1).sum::<u64>()
-                + self.bookmarks.bytes(),
+            scratch_bytes: self.scratch.values().map(|file| file.1).sum::<u64>(),
         }
     }
 
@@ -384,11 +366,10 @@ impl Worker {
     }
 
     fn take_job(&mut self, session: SessionId, order: JobOrder, context: &mut Context) {
-        let JobOrder { id, job, standing, has_client, admission, waypoint } = order;
+        let JobOrder { id, job, standing, has_client, admission, savepoint } = order;
         self.last_ticket = self.last_ticket.max(standing.ticket);
         if has_client {
-            self.bookmarks.note_wanted(id.query, context.now);
-            self.waypoints.note_wanted(id.query, context.now);
+            self.savepoints.note_wanted(id.query, context.now);
         }
         if let Some(known) = self.session(session).jobs.get_mut(&id) {
             known.standing = Standing { cpu: standing.cpu.max(known.standing.cpu), ..standing };
@@ -396,10 +377,9 @@ impl Worker {
             if admission == Admission::Granted {
                 known.vote = Vote::Admitted;
             }
-            if let Some(waypoint) = waypoint {
+            if let Some(savepoint) = savepoint {
                 let job = known.job.clone();
-                self.waypoints.insert(id.query, job, waypoint, None, context);
-                self.waypoints.note_wanted(id.query, context.now);
+                self.savepoints.insert(id.query, &job, savepoint, context.now);
             }
         } else if let Some(job) = job {
             let earlier = self.jobs().find(|(other, known)| {
@@ -443,8 +423,8 @@ impl Worker {
         self.session(session).tasks.insert(order.id, order);
     }
 
-    fn same_replay(&self, series: Series, task: &Task) -> Option<TaskId> {
-        let Work::Replay { span, cuts, .. } = &task.work else { return None };
+    fn same_replay(&self, series: Series, task: &TaskSpec) -> Option<TaskId> {
+        let ReplayOrder { span, cuts, .. } = task.replay.as_ref()?;
         let is_same = |entry: &Entry| {
             let unsealed = entry.replay.as_ref().map(|meter| meter.report.unsealed());
             let is_live = !entry.has_ended() && entry.state != State::Dying;
@@ -486,7 +466,10 @@ impl Worker {
         let tasks = self.tasks.iter().filter_map(|(&id, entry)| match session.tasks.get(&id) {
             Some(order) => {
                 let mut report = entry.report(id, order.outputs_seen);
-                if report.outcome.is_some() && !budget.admits(&entry.task.work, &report) {
+                if report.outcome.is_some()
+                    && entry.task.profile.is_bulky
+                    && !budget.has_room_for(&report)
+                {
                     report.outcome = None;
                     report.outputs.1.clear();
                 }
@@ -525,13 +508,9 @@ impl Worker {
             is_sick: self.health.is_sick(),
             last_ticket: self.last_ticket,
         };
-        let bookmark_of = |(&id, ordered): (&JobId, &OrderedJob)| {
-            Some((id, self.bookmarks.of(id, &ordered.job)?))
-        };
-        let waypoint_of = |(&id, ordered): (&JobId, &OrderedJob)| {
-            Some((id, ordered.is_new.then(|| self.waypoints.of(id, &ordered.job))??))
-        };
-        let waypoints = session.jobs.iter().filter_map(waypoint_of);
+        let new = session.jobs.iter().filter(|(_, ordered)| ordered.is_new);
+        let savepoints =
+            new.filter_map(|(&id, it)| Some((id, self.savepoints.of(id.query, &it.job)?)));
         let others = self.sessions.iter().filter(|(other, _)| other.1 == scope && **other != id);
         Report {
             scope,
@@ -541,8 +520,7 @@ impl Worker {
             superseded: self.superseded(session),
             tasks: tasks.collect(),
             inventory,
-            bookmarks: session.jobs.iter().filter_map(bookmark_of).collect(),
-            waypoints: waypoints.filter(|waypoint| budget.has_room_for(waypoint)).collect(),
+            savepoints: savepoints.filter(|kept| budget.has_room_for(kept)).collect(),
             capacity,
         }
     }
@@ -559,7 +537,7 @@ impl Worker {
     }
 
     /// Deletes the files whose planner has dropped their job, or is silent while another has their query,
-    /// unless a waypoint names them.
+    /// unless a savepoint names them.
     fn delete_orphans(&mut self, context: &mut Context) {
         if self.scratch.is_empty() {
             return;
@@ -573,8 +551,8 @@ impl Worker {
                 session.jobs.keys().filter(|id| is_heard(session) || !served.contains(&id.query));
             owners.extend(jobs.map(|&id| (planner, id)));
         }
-        let named = self.waypoints.all().flat_map(Waypoint::files);
-        let named = BTreeSet::from_iter(named.filter(|it| it.node == context.id).map(|it| it.id));
+        let named = self.savepoints.files().filter(|file| file.node == context.id);
+        let named = BTreeSet::from_iter(named.map(|file| file.id));
         let is_orphan = |blob: &BlobId, (owner, _): &mut (Owner, u64)| {
             !owners.contains(owner) && !named.contains(blob)
         };

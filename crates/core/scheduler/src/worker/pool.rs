@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use super::entry::Entry;
 use crate::{
-    Class, Effect, ExecutorId, Limits, Task, TaskId, Work,
+    Class, Effect, ExecutorId, Footprint, Limits, TaskId, TaskSpec,
     context::Context,
     policy::next_reservation,
     tuning::{
         IDLE_EXECUTOR_LASTS, LOOKUPS_PER_CORE, RESERVATION_MIN, RESERVATION_STEP_DIVISOR,
-        SCOUT_BYTES, SHARES_PER_CORE,
+        SHARES_PER_CORE,
     },
     units::Tick,
 };
@@ -29,7 +29,7 @@ pub(super) struct Reservation {
     run: [u8; 32],
     is_lookup: bool,
     is_replay: bool,
-    is_follower: bool,
+    is_resident: bool,
 }
 
 #[derive(Debug)]
@@ -40,7 +40,7 @@ struct IdleExecutor {
     bytes: u64,
     since: Tick,
     /// It holds a run's replay and its names, which take seconds to make again. So it is the last to be ended.
-    is_follower: bool,
+    is_resident: bool,
 }
 
 impl Pool {
@@ -59,16 +59,18 @@ impl Pool {
     }
 
     /// What a task is given.
-    pub(super) fn size_for(&self, task: &Task, class: Class, is_contested: bool) -> u64 {
+    pub(super) fn size_for(&self, task: &TaskSpec, class: Class, is_contested: bool) -> u64 {
         let cores = u64::from(self.limits.cores);
         let share = self.task_bytes_max() / cores / SHARES_PER_CORE;
         let large = share * (SHARES_PER_CORE - 1) / if is_contested { 2 } else { 1 };
-        let usual = match (&task.work, class) {
-            (Work::Replay { .. } | Work::Sweep { .. }, _) => large,
-            (work, _) if work.is_scout() => large.min(task.memory_bytes_min + SCOUT_BYTES),
+        let usual = match (task.profile.footprint, class) {
+            (Footprint::Logging, _) => large,
+            (Footprint::Buffers(bytes), _) => {
+                large.min(task.memory_bytes_min.saturating_add(bytes))
+            }
             (_, Class::Lookup) => self.lookup_bytes() / cores / (LOOKUPS_PER_CORE as u64 / 2),
-            (Work::Read { .. }, _) => large,
-            _ => share,
+            (Footprint::Large, _) => large,
+            (Footprint::Small, _) => share,
         };
         usual.max(RESERVATION_MIN).max(task.memory_bytes_min).min(self.task_bytes_max())
     }
@@ -111,15 +113,15 @@ impl Pool {
     ) -> Reservation {
         assert!(self.fits(bytes, class, &[]), "a task starts only with its memory");
         let (task, run) = (&entry.task, entry.job.series.run);
-        let (is_lookup, is_replay) = (class == Class::Lookup, task.work.logs_in_bulk());
+        let (is_lookup, is_replay) = (class == Class::Lookup, task.logs_in_bulk());
         if task.memory_bytes_min >= self.task_bytes_max() {
             // If it fails, the work is taken not to fit here. What earlier tasks have left must not be the cause.
             self.retire_idle(context);
         }
-        // Only a replay or a scout can use the buffers that another has left, and they are the large ones.
+        // Only these tasks can use the buffers that another has left, and they are the large ones.
         self.idle.sort_by_key(|idle| idle.bytes);
         let is_reusable = |idle: &IdleExecutor| idle.run == run && idle.bytes <= bytes;
-        let reused = match is_replay || task.work.is_scout() {
+        let reused = match is_replay || matches!(task.profile.footprint, Footprint::Buffers(_)) {
             true => self.idle.iter().rposition(is_reusable),
             false => self.idle.iter().position(is_reusable),
         };
@@ -127,8 +129,8 @@ impl Pool {
             Some(index) => self.idle.remove(index).id,
             None => ExecutorId(context.next_serial()),
         };
-        let is_follower = entry.job.is_shift();
-        let reservation = Reservation { executor, bytes, run, is_lookup, is_replay, is_follower };
+        let is_resident = entry.job.is_resident;
+        let reservation = Reservation { executor, bytes, run, is_lookup, is_replay, is_resident };
         self.hold(id, reservation, context)
     }
 
@@ -141,7 +143,7 @@ impl Pool {
 
     fn hold(&mut self, id: TaskId, reservation: Reservation, context: &mut Context) -> Reservation {
         self.reservations.insert(id, reservation);
-        self.idle.sort_by_key(|idle| (!idle.is_follower, idle.bytes));
+        self.idle.sort_by_key(|idle| (!idle.is_resident, idle.bytes));
         while self.held_bytes() > self.limits.memory_bytes {
             let largest = self.idle.pop().expect("the reservations fit");
             context.effects.push(Effect::Retire(largest.id));
@@ -151,18 +153,18 @@ impl Pool {
 
     /// `retained_bytes` is `None` if the executor is gone.
     pub(super) fn free(&mut self, id: TaskId, retained_bytes: Option<u64>, context: &mut Context) {
-        let Reservation { executor: id, bytes, run, is_follower, .. } =
+        let Reservation { executor: id, bytes, run, is_resident, .. } =
             self.reservations.remove(&id).expect("every running task has a reservation");
         let since = context.now;
         match retained_bytes.filter(|&retained| retained <= bytes) {
-            Some(bytes) => self.idle.push(IdleExecutor { id, run, bytes, since, is_follower }),
+            Some(bytes) => self.idle.push(IdleExecutor { id, run, bytes, since, is_resident }),
             None => context.effects.push(Effect::Retire(id)),
         }
         // Each run leaves executors of its own, so no more are kept than could all run at once.
         if self.idle.len() > self.limits.cores as usize * (1 + LOOKUPS_PER_CORE) {
-            let followers = self.idle.iter().filter(|idle| idle.is_follower).count();
-            let are_followers_few = 2 * followers < self.idle.len();
-            self.idle.sort_by_key(|idle| (idle.is_follower && are_followers_few, idle.since));
+            let residents = self.idle.iter().filter(|idle| idle.is_resident).count();
+            let are_residents_few = 2 * residents < self.idle.len();
+            self.idle.sort_by_key(|idle| (idle.is_resident && are_residents_few, idle.since));
             context.effects.push(Effect::Retire(self.idle.remove(0).id));
         }
     }

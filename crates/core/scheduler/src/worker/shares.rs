@@ -185,7 +185,7 @@ impl Worker {
             let is_unfinished =
                 turn.tasks.contains(&id) && entry.has_memory() && entry.worthwhile_cut().is_none();
             entry.state != State::Dying
-                && !entry.awaits_frontier()
+                && !entry.awaits_handover()
                 && (is_unfinished || (is_open && priority.job() == turn.job && self.wants_core(id)))
         };
         let mut members = Vec::from_iter(queue.iter().copied().filter(is_member));
@@ -322,7 +322,7 @@ impl Worker {
         let is_served = is_running || *spent < OVERTAKING_CREDIT - 1.0;
         turn.ticks_run += u64::from(is_served && !turn.is_lasting);
         let account = accounts.entry(turn.job).or_default();
-        let is_restoring = entries.clone().any(|entry| entry.task.work.logs_in_bulk());
+        let is_restoring = entries.clone().any(|entry| entry.task.logs_in_bulk());
         let longest =
             if is_restoring { TURN_LASTS_MAX << account.doublings } else { account.longest_turn() };
         if turn.ticks_run >= longest || (turn.tasks.is_empty() && is_another_due) {

@@ -22,11 +22,12 @@ use contrail_graph::link::{
 };
 use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Machine, Memory};
-use contrail_recording::{Recording, RecordingId, Replay};
-use contrail_scheduler::{
-    Failure, TaskError,
+use contrail_plans::{
+    WorkError,
     stream::{Beginning, FollowerCall, Position, Report, Request, Role, Step, Stretch, Tidying},
 };
+use contrail_recording::{Recording, RecordingId, Replay};
+use contrail_scheduler::{Failure, TaskError};
 use contrail_summary::{EventTooLarge, Logger};
 use futures::executor::block_on;
 use rustix::time::{ClockId, clock_gettime};
@@ -65,7 +66,7 @@ struct NativeReplay {
 }
 
 /// Only so that the graph's errors and the logger's convert to a task's.
-struct ReplayError(TaskError);
+struct ReplayError(WorkError);
 
 /// All that the threads of one task share.
 struct Shift<'a> {
@@ -103,7 +104,7 @@ pub(super) fn run(
     order: &Order,
     host: &TaskHost<'_>,
     request: &[u8],
-) -> Result<(), TaskError> {
+) -> Result<(), WorkError> {
     let Request { folder, logger_bytes, role } = Request::decode(request);
     // A task whose single event did not fit is run again with more memory.
     let logger_bytes = logger_bytes.max(order.memory_bytes as usize / 4);
@@ -142,7 +143,7 @@ pub(super) fn run(
 }
 
 impl Shift<'_> {
-    fn follow(&self, resident: Option<Resident>) -> Result<Resident, TaskError> {
+    fn follow(&self, resident: Option<Resident>) -> Result<Resident, WorkError> {
         let beginning: Beginning = self.ask(FollowerCall::Begin)?;
         let goes_on = |resident: &Resident| {
             let follower = resident.follower.as_ref();
@@ -168,7 +169,7 @@ impl Shift<'_> {
         &self,
         publisher: &mut Option<Publisher>,
         work: Receiver<ToPublisher<'_>>,
-    ) -> Result<(), TaskError> {
+    ) -> Result<(), WorkError> {
         let clocks = || [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime].map(cpu_time);
         let (objects, mut before) = (&self.objects, clocks());
         let publisher = match publisher {
@@ -203,7 +204,7 @@ impl Shift<'_> {
         Ok(())
     }
 
-    fn ask<T: DeserializeOwned>(&self, call: FollowerCall) -> Result<T, TaskError> {
+    fn ask<T: DeserializeOwned>(&self, call: FollowerCall) -> Result<T, WorkError> {
         let reply = payload("the stream", block_on(self.front.call(Call::Follower(call), &[])))?;
         Ok(postcard::from_bytes(&reply).expect("the front is this program"))
     }
@@ -220,7 +221,7 @@ impl<'a> Logging<'a> {
         scope: &'scope Scope<'scope, '_>,
         publisher: SyncSender<ToPublisher<'scope>>,
         has_failed: impl Fn() -> bool,
-    ) -> Result<(), TaskError>
+    ) -> Result<(), WorkError>
     where
         'a: 'scope,
     {
@@ -282,7 +283,7 @@ impl<'a> Logging<'a> {
         length: RecordingId,
         until: InstructionCount,
         emit: impl FnMut(Epoch) + Send,
-    ) -> Result<(), TaskError> {
+    ) -> Result<(), WorkError> {
         let (Shift { front, order, .. }, at) = (self.shift, self.position().logged_until);
         let is_open = self.length.replace(length) == Some(length);
         let mut replay = match self.replay.take() {
@@ -307,7 +308,7 @@ impl<'a> Logging<'a> {
         Ok(())
     }
 
-    fn follower(&mut self) -> Result<&mut Follower, TaskError> {
+    fn follower(&mut self) -> Result<&mut Follower, WorkError> {
         let follower = match self.follower.take() {
             Some(follower) => follower,
             None => resume(self.shift, self.start)?,
@@ -316,7 +317,7 @@ impl<'a> Logging<'a> {
     }
 }
 
-fn resume(shift: &Shift<'_>, at: InstructionCount) -> Result<Follower, TaskError> {
+fn resume(shift: &Shift<'_>, at: InstructionCount) -> Result<Follower, WorkError> {
     let tip = &lock(&shift.reported).clone();
     // The front stops an executor that outgrows its memory, and gives it more if there is any.
     let namer = match tip.root() {
@@ -327,7 +328,7 @@ fn resume(shift: &Shift<'_>, at: InstructionCount) -> Result<Follower, TaskError
 }
 
 impl NativeReplay {
-    fn restore(recording: &Recording, at: InstructionCount) -> Result<NativeReplay, TaskError> {
+    fn restore(recording: &Recording, at: InstructionCount) -> Result<NativeReplay, WorkError> {
         let memory = Memory::new().map_err(|_| TaskError::OutOfMemory)?;
         let replay = recording.replay_from(at, memory).map_err(failure)?;
         Ok(NativeReplay { native: Native::of(replay.machine().program()), replay })
@@ -355,7 +356,7 @@ impl From<contrail_graph::Error> for ReplayError {
 
 impl From<EventTooLarge> for ReplayError {
     fn from(error: EventTooLarge) -> ReplayError {
-        ReplayError(too_large(error))
+        ReplayError(WorkError(too_large(error)))
     }
 }
 

@@ -13,7 +13,8 @@ use std::{
 use bytes::Bytes;
 use contrail_executor::Channel;
 use contrail_machine::InstructionCount;
-use contrail_scheduler::{Phase, Position, Work};
+use contrail_plans::Work;
+use contrail_scheduler::{Phase, Position, ReplayOrder};
 use futures::channel::oneshot;
 
 use crate::{
@@ -64,7 +65,7 @@ impl Front {
             match parse(&received.bytes).expect("the front is the same program") {
                 (ToExecutor::Run(order), _) => {
                     *lock(&self.course) = match order.task.work {
-                        Work::Replay { span, .. } => {
+                        Work::Replay(ReplayOrder { span, .. }) => {
                             let position = Position {
                                 phase: Phase::Restoring,
                                 at: InstructionCount(0),

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use contrail_executor::is_resident;
 use contrail_graph::{Manifest, Objects, Read};
 use contrail_passes::Threads;
+use contrail_plans::{Helpers, Host, InTurn, LinkOutcome, OutputKind, read_manifest};
 use contrail_scheduler::{
-    Blob, Failure, Helpers, Host, InTurn, LinkOutcome, OutputKind, Saved, Stored, TaskError,
-    bundle, read_manifest, tuning::RESERVATION_MIN,
+    Blob, Failure, Saved, Stored, TaskError, bundle, tuning::RESERVATION_MIN,
 };
 use contrail_summary::Summary;
 use futures::{FutureExt, StreamExt, executor::block_on, future::BoxFuture, stream};

@@ -14,7 +14,8 @@ mod tests;
 use std::sync::{Arc, mpsc};
 
 use contrail_executor::{Channel, release_memory, tune_allocator};
-use contrail_scheduler::{Method, Work, execute};
+use contrail_plans::{Method, Work, execute};
+use contrail_scheduler::ReplayOrder;
 
 pub(crate) use self::scouting::Recorded;
 use self::{
@@ -44,38 +45,41 @@ pub fn serve_with(channel: Channel, inspectors: &[Inspector]) {
         if scouter.take_if(|_| !matches!(order.task.work, Work::Scouting { .. })).is_some() {
             release_memory();
         }
-        let outcome = if let Work::Replay { recording, span, cuts, bytes_max, memory_divisor } =
-            &order.task.work
-        {
-            Replayer::reuse(&mut replayer, &front, &order, *recording).and_then(|replayer| {
-                replayer.replay(&host, &order, *span, cuts, *bytes_max, *memory_divisor)
-            })
-        } else if let Work::Sweep { span, .. } = order.task.work {
-            Replayer::reuse(&mut replayer, &front, &order, order.job.layout.recording)
-                .and_then(|replayer| replayer.sweep(&host, &order, span))
-        } else {
-            if replayer.take().is_some() {
-                release_memory();
-            }
-            match (&order.task.work, &order.job.method) {
-                (Work::Inspect { request }, Method::Inspect { requests }) => {
-                    open_recording(&front, &order).map_err(Into::into).and_then(|recording| {
-                        inspection::run(inspectors, &requests[*request], &recording, &host)
-                    })
+        let outcome =
+            if let Work::Replay(ReplayOrder { recording, span, cuts, bytes_max, memory_divisor }) =
+                &order.task.work
+            {
+                Replayer::reuse(&mut replayer, &front, &order, *recording).and_then(|replayer| {
+                    replayer.replay(&host, &order, *span, cuts, *bytes_max, *memory_divisor)
+                })
+            } else if let Work::Sweep { span, .. } = order.task.work {
+                Replayer::reuse(&mut replayer, &front, &order, order.job.layout.recording)
+                    .and_then(|replayer| replayer.sweep(&host, &order, span))
+            } else {
+                if replayer.take().is_some() {
+                    release_memory();
                 }
-                (Work::Scouting { step, inputs }, _) => {
-                    Scouter::reuse(&mut scouter, &front, &order)
-                        .and_then(|kit| kit.execute(&order.job, step, inputs, &host))
+                match (&order.task.work, &order.job.method) {
+                    (Work::Inspect { request }, Method::Inspect { requests }) => {
+                        open_recording(&front, &order).map_err(Into::into).and_then(|recording| {
+                            inspection::run(inspectors, &requests[*request], &recording, &host)
+                        })
+                    }
+                    (Work::Scouting { step, inputs }, _) => {
+                        Scouter::reuse(&mut scouter, &front, &order).and_then(|kit| {
+                            kit.execute(&order.job, step, inputs, &host).map_err(Into::into)
+                        })
+                    }
+                    (Work::Follow { request, .. }, Method::Follow { requests, .. }) => {
+                        follower::run(&mut resident, &front, &order, &host, &requests[*request])
+                            .map_err(Into::into)
+                    }
+                    (work, _) => match order.job.replayed_by_read() {
+                        Some(span) => question::answer(&front, &order, span, &host),
+                        None => execute(&order.job, work, &host).map_err(Into::into),
+                    },
                 }
-                (Work::Follow { request, .. }, Method::Follow { requests, .. }) => {
-                    follower::run(&mut resident, &front, &order, &host, &requests[*request])
-                }
-                (work, _) => match order.job.replayed_by_read() {
-                    Some(span) => question::answer(&front, &order, span, &host),
-                    None => execute(&order.job, work, &host),
-                },
-            }
-        };
+            };
         // A changed input explains any other failure.
         let outcome = host.inputs.check().and(outcome);
         drop(host);

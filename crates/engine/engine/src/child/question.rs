@@ -6,8 +6,9 @@ use std::sync::Arc;
 use contrail_executor::release_memory;
 use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Memory, Span};
+use contrail_plans::answer_question;
 use contrail_query::Observed;
-use contrail_scheduler::{TaskError, answer_question};
+use contrail_scheduler::TaskError;
 use contrail_summary::{Logger, Summary};
 
 use super::{
@@ -25,7 +26,7 @@ pub(super) fn answer(
 ) -> Result<(), TaskError> {
     let summaries = summarize(front, order, span)?;
     release_memory();
-    answer_question(&order.job, &summaries, host)
+    Ok(answer_question(&order.job, &summaries, host)?)
 }
 
 fn summarize(front: &Arc<Front>, order: &Order, span: Span) -> Result<Vec<Summary>, TaskError> {

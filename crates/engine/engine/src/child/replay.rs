@@ -11,9 +11,10 @@ use bytes::Bytes;
 use contrail_executor::release_memory;
 use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Memory, Span};
+use contrail_plans::{BlockInterval, SweepMemory, Sweeper};
 use contrail_query::Observed;
 use contrail_recording::{InBulk, Recording, Replay, WholeObjects};
-use contrail_scheduler::{BlockInterval, Failure, Phase, SweepMemory, Sweeper, TaskError};
+use contrail_scheduler::{Failure, Phase, TaskError};
 use contrail_summary::{EventTooLarge, Logger};
 use object_store::{Extensions, path::Path};
 
@@ -153,7 +154,7 @@ impl Replayer {
         self.memory = Some(replay.into_memory());
         let sweeper = self.sweeper.get_or_insert_default();
         interval.prepare(job, sweeper, host);
-        interval.sweep(job, &host.await_frontier()?, sweeper, host)
+        Ok(interval.sweep(job, &host.await_frontier()?, sweeper, host)?)
     }
 
     fn take_memory(&mut self) -> Result<Memory, TaskError> {

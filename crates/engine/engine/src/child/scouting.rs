@@ -5,8 +5,9 @@ use std::sync::Arc;
 use contrail_machine::{
     InstructionCount, LineBytes, Machine, Memory, Nearest, Observer, Program, Span, Write,
 };
+use contrail_plans::ScoutKit;
 use contrail_recording::{Recording, WriteMaps};
-use contrail_scheduler::{ScoutKit, TaskError};
+use contrail_scheduler::TaskError;
 use contrail_scout::{Replay, Run, RunError};
 
 use super::{front::Front, replay::open_recording};

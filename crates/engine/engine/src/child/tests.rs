@@ -2,8 +2,9 @@
 
 use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::OnceLock};
 
+use contrail_plans::{Host, LinkOutcome, OutputKind};
 use contrail_query::Query;
-use contrail_scheduler::{Failure, Host, LinkOutcome, OutputKind, TaskError};
+use contrail_scheduler::{Failure, TaskError};
 
 use super::*;
 use crate::{

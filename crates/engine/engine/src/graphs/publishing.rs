@@ -14,9 +14,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use contrail_plans::{LinkOutcome, SAVED_FOLDER};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
-use contrail_scheduler::{Failure, LinkOutcome, Saved};
+use contrail_scheduler::Failure;
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use object_store::{ObjectMeta, ObjectStore, path::Path};
 
@@ -79,7 +80,7 @@ impl Graphs {
 
     /// Deletes what links have saved on their way. One that still needs any of it begins again.
     pub(crate) async fn delete_saved(&self, key: Key) -> Result<(), Failure> {
-        let (listed, folder) = (self.list(key).await?, path(key.1, Saved::FOLDER));
+        let (listed, folder) = (self.list(key).await?, path(key.1, SAVED_FOLDER));
         let locations = listed.into_iter().map(|object| object.location);
         self.delete_objects(key, locations.filter(|it| it.prefix_matches(&folder)).collect()).await
     }

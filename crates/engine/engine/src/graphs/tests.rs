@@ -3,9 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use contrail_plans::LinkOutcome;
 use contrail_query::Policy;
 use contrail_recording::Recording;
-use contrail_scheduler::{Failure, LinkOutcome};
+use contrail_scheduler::Failure;
 use futures::TryStreamExt;
 use object_store::{
     ObjectStore, ObjectStoreExt,

@@ -5,11 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use contrail_recording::RecordingId;
-use contrail_scheduler::{
-    Grant, QueryId,
+use contrail_plans::{
+    Grant,
     stream::{Course, FollowerCall, Step},
 };
+use contrail_recording::RecordingId;
+use contrail_scheduler::QueryId;
 use serde::Serialize;
 use tokio::sync::Notify;
 

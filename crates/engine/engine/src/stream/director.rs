@@ -6,11 +6,12 @@ use std::{
 };
 
 use contrail_machine::InstructionCount;
-use contrail_recording::RecordingId;
-use contrail_scheduler::{
-    Admission, Duty, Failure, Job, Layout, QueryId, Series,
+use contrail_plans::{
+    Duty, Job,
     stream::{Assignment, Course, EPOCH_INSTRUCTIONS, Means, Merged, Role, Stretch},
 };
+use contrail_recording::RecordingId;
+use contrail_scheduler::{Admission, Failure, Layout, QueryId, Series};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     future::BoxFuture,

@@ -20,13 +20,11 @@ use std::{
 };
 
 use contrail_graph::link::stream::{Budget, Tip};
+use contrail_plans::stream::{Course, EPOCH_INSTRUCTIONS, Settings};
+pub use contrail_plans::stream::{Goal, Halt};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
-pub use contrail_scheduler::stream::{Goal, Halt};
-use contrail_scheduler::{
-    Failure,
-    stream::{Course, EPOCH_INSTRUCTIONS, Settings},
-};
+use contrail_scheduler::Failure;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::reading::{StreamView, Streams};

@@ -1,6 +1,6 @@
 //! Narrow queries that stream blocks, on runs whose summaries would fit anywhere.
 
-use contrail_engine::{Choice, Config, Engine, QueryId, Source};
+use contrail_engine::{Choice, Config, Engine, PlanStatus, QueryId, Source};
 use contrail_machine::{Channel, InstructionCount, Time};
 use contrail_query::{Grain, Observed, Policy, Query, Range};
 use contrail_recording::{Message, Options, Recording, record_in_memory};
@@ -20,7 +20,7 @@ async fn ask(config: Config, recording: &Recording, query: &Query) -> (String, O
         sets.extend_from_slice(block.bytes());
     }
     let text = String::from_utf8(contrail_query::sets::to_text(&sets).unwrap()).unwrap();
-    (text, run.monitor().progress().choice)
+    (text, PlanStatus::of(&run.monitor().progress()).choice)
 }
 
 fn observed() -> impl Strategy<Value = Observed> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use contrail_engine::{Choice, Config, Engine, Progress, QueryId, Source};
+use contrail_engine::{Choice, Config, Engine, PlanStatus, Progress, QueryId, Source};
 use contrail_machine::{InstructionCount, Memory};
 use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
@@ -82,9 +82,19 @@ async fn check(recording: &Recording, random: &mut StdRng, counts: &mut BTreeMap
     for policy in Policy::ALL {
         let (query, cores) = (narrow_query(recording, policy, random), random.random_range(1..6));
         let Answered { text, progress } = ask(&engine(recording, cores), recording, &query).await;
-        assert!(text == oracle(recording, &query), "{:?}: {}", progress.choice, query.to_json());
-        assert_ne!(progress.choice, Some(Choice::SummariesForFailedScouts), "{}", query.to_json());
-        if let Some(choice) = progress.choice.filter(|_| !text.is_empty()) {
+        assert!(
+            text == oracle(recording, &query),
+            "{:?}: {}",
+            PlanStatus::of(&progress).choice,
+            query.to_json()
+        );
+        assert_ne!(
+            PlanStatus::of(&progress).choice,
+            Some(Choice::SummariesForFailedScouts),
+            "{}",
+            query.to_json()
+        );
+        if let Some(choice) = PlanStatus::of(&progress).choice.filter(|_| !text.is_empty()) {
             *counts.entry(choice.method()).or_default() += 1;
         }
     }

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use contrail_plans::{Choice, Job, Method, PlanStatus, make_plan};
 use contrail_scheduler::{
-    Admission, Answer, Blob, Choice, EpochView, Failure, Job, JobId, Layout, Limits, Method,
-    NodeId, Part, Peer, Progress, QueryId, Series, TICK, TaskError,
+    Admission, Answer, Blob, EpochView, Failure, JobId, Layout, Limits, NodeId, Part, Peer,
+    Progress, QueryId, Series, TICK, TaskError,
 };
 use rand::seq::IndexedRandom;
 
@@ -308,14 +309,19 @@ impl Cluster {
         let reads_graph = matches!(job.method, Method::Read { .. });
         let awaits_graph = matches!(job.method, Method::AwaitGraph { .. });
         self.tally.add("queries that read a graph", usize::from(reads_graph));
-        if job.is_wide_read() {
+        if job.reads_graph() && !job.is_one_task() {
             self.canvass_for_wide_reads(node);
         }
         (job.layout, job.attempt) = (self.client(query).layout.clone(), self.client(query).attempt);
         // A node that has just crashed is found out when its lease ends, like any other.
-        let mut gone = Peer::new(node, Limits::new(1, 1, 0));
+        let mut gone = Peer::new(node, Limits::new(1, 1, 0), make_plan);
         let peer = self.nodes.get_mut(&node).map_or(&mut gone, |node| &mut node.peer);
-        let id = peer.submit(query, Arc::new(job), admission, bytes_read as u64 * TEXT_STRETCH);
+        let id = peer.submit(
+            query,
+            Arc::new(job.into_spec()),
+            admission,
+            bytes_read as u64 * TEXT_STRETCH,
+        );
         self.client(query)
             .readers
             .insert(id, Reader { node, bytes_read, reads_graph, awaits_graph, is_waiting: true });
@@ -344,7 +350,8 @@ impl Cluster {
         let (read, question) = (client.readers[&job].bytes_read, client.question.clone());
         let (all, is_rightful) = (question.answer.len(), client.job == Some(job));
         assert!(read == all, "exactness: {job:?} ended after {read} of {all} bytes");
-        let Progress { choice, has_earned_link, .. } = self.nodes[&node].peer.progress(job);
+        let PlanStatus { choice, has_earned_link } =
+            PlanStatus::of(&self.nodes[&node].peer.progress(job));
         let is_link_due = has_earned_link || choice != Some(Choice::Scouts);
         if self.links_after_queries && is_link_due && self.graph(question.job.series).is_none() {
             self.link(node, &question, u64::MAX);
@@ -415,7 +422,8 @@ impl Cluster {
         };
         self.tally.add(name, 1);
         if ending == Ending::Answered {
-            let progress @ Progress { choice, .. } = self.progress(query).unwrap_or_default();
+            let progress = self.progress(query).unwrap_or_default();
+            let choice = PlanStatus::of(&progress).choice;
             self.client(query).last_progress = progress;
             self.tally
                 .add("queries answered by scouts", usize::from(choice == Some(Choice::Scouts)));

@@ -13,10 +13,11 @@ use contrail_graph::{
     },
 };
 use contrail_machine::InstructionCount;
-use contrail_scheduler::{
-    Blob, Failure, Grant, Method, NodeId, OutputKind, TaskError, Work,
+use contrail_plans::{
+    Grant, Method, OutputKind, Work, WorkError,
     stream::{Beginning, Course, Position, Report, Request, Role, Step, Stretch, Tidying},
 };
+use contrail_scheduler::{Blob, Failure, NodeId};
 use rand::Rng;
 
 use super::{
@@ -114,9 +115,9 @@ impl Cluster {
             }),
             Role::Merge(job) => (job.run(site.settings.layout, &site.prefix, site.objects))
                 .map(|volume| (stream.emit(Finding::Volume(volume)), 0))
-                .map_err(TaskError::from),
+                .map_err(WorkError::from),
         };
-        let (state, logged) = outcome.unwrap_or_else(|error| (State::Ending(Err(error)), 0));
+        let (state, logged) = outcome.unwrap_or_else(|error| (State::Ending(Err(error.0)), 0));
         let logging = self.pace.replay.mul_f64(logged as f64 / subject.instructions() as f64);
         (state, self.draw((self.pace.step + logging) * self.nodes[&id].slowness))
     }
@@ -137,7 +138,7 @@ impl Stream {
         shift: Option<Box<Shift>>,
         site: &Site<'_>,
         prefers_publishing: bool,
-    ) -> Result<(State, u64), TaskError> {
+    ) -> Result<(State, u64), WorkError> {
         let is_elsewhere =
             |(&node, front): (&NodeId, &Front)| node != id && front.following == Some(grant.job_id);
         assert!(!self.fronts.iter().any(is_elsewhere), "limit: a shift has left its stream's node");
@@ -174,7 +175,7 @@ impl Stream {
 
 impl Shift {
     /// Returns how many instructions it has logged.
-    fn take_step(&mut self, course: &mut Course, site: &Site<'_>) -> Result<u64, TaskError> {
+    fn take_step(&mut self, course: &mut Course, site: &Site<'_>) -> Result<u64, WorkError> {
         let Shift { resident, start, unreported, is_ending } = self;
         let at = resident.follower.as_ref().map_or(*start, Follower::logged_until);
         let holds_epoch = resident.follower.as_ref().is_some_and(Follower::holds_epoch);
@@ -204,7 +205,7 @@ impl Shift {
 }
 
 impl Resident {
-    fn follower(&mut self, site: &Site<'_>) -> Result<&mut Follower, TaskError> {
+    fn follower(&mut self, site: &Site<'_>) -> Result<&mut Follower, WorkError> {
         let follower = match self.follower.take() {
             Some(follower) => follower,
             None => {
@@ -219,7 +220,7 @@ impl Resident {
         item: Unreported,
         course: &mut Course,
         site: &Site<'_>,
-    ) -> Result<(), TaskError> {
+    ) -> Result<(), WorkError> {
         let (layout, objects, prefix) = (site.settings.layout, site.objects, &site.prefix);
         let publisher = match &mut self.publisher {
             Some(publisher) => publisher,

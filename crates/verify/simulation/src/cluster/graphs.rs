@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use contrail_graph::{InMemory, read};
-use contrail_scheduler::{
-    Admission, Answer, Job, JobId, LinkOutcome, Method, NodeId, Progress, QueryId, Series,
-};
+use contrail_plans::{Job, LinkOutcome, Method};
+use contrail_scheduler::{Admission, Answer, JobId, NodeId, Progress, QueryId, Series};
 use rand::{Rng, seq::IteratorRandom};
 
 use super::Cluster;
@@ -74,7 +73,8 @@ impl Cluster {
             u128::from_le_bytes(*series.run.first_chunk().expect("it is longer"))
                 ^ series.policy as u128,
         );
-        let id = self.with_peer(node, |peer| peer.submit(query, Arc::new(job), admission, 0));
+        let id = self
+            .with_peer(node, |peer| peer.submit(query, Arc::new(job.into_spec()), admission, 0));
         if let Some(id) = id {
             self.links.insert((node, id));
             self.follow_link(node, id);
@@ -118,8 +118,7 @@ impl Cluster {
             }
             _ => return None,
         };
-        let Ok(decoded) =
-            contrail_scheduler::read_manifest(&manifest, manifest_bytes, &graph.objects)
+        let Ok(decoded) = contrail_plans::read_manifest(&manifest, manifest_bytes, &graph.objects)
         else {
             graph.state = None;
             return None;

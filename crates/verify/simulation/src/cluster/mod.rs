@@ -21,6 +21,7 @@ use std::{
 
 use bytes::Bytes;
 use contrail_machine::Span;
+use contrail_plans::{Choice, LINK_SAVES, decode_grant, make_plan};
 use contrail_scheduler::{
     Effect, ExecutorId, JobId, Limits, Load, Member, Message, NodeId, NodeSize, Part, Peer,
     QueryId, Series, TICK, TaskError, TaskId,
@@ -52,7 +53,7 @@ pub struct Cluster {
     pub sizes: Sizes,
     /// Whether a series is linked once one of its queries has been answered, as on a real node.
     pub links_after_queries: bool,
-    /// See [`Job::summary_bytes_max`](contrail_scheduler::Job). It is for the queries that are submitted from now on.
+    /// See [`Job::summary_bytes_max`](contrail_plans::Job). It is for the queries that are submitted from now on.
     pub summary_bytes_per_query: u64,
     /// The memory that each task of a query needs, apart from its replays, if that is more than none.
     pub appetites: BTreeMap<QueryId, u64>,
@@ -386,7 +387,7 @@ impl Cluster {
 
     fn start_node(&mut self, limits: Limits, saved: Vec<File>) -> NodeId {
         let id = NodeId(self.random.random());
-        let mut peer = Peer::new(id, limits);
+        let mut peer = Peer::new(id, limits, make_plan);
         let mut disk = Disk::new(id, self.sizes);
         for file in saved {
             let (series, span) = file.summary.expect("only summaries outlive a process");
@@ -534,7 +535,9 @@ impl Cluster {
                 self.schedule(Duration::ZERO, id, Event::OwnMessage(message.into()))
             }
             Effect::Send(to, message) => self.send(id, to, &message),
-            Effect::Start(grant) => self.start_task(id, grant),
+            Effect::Start(grant) => {
+                self.start_task(id, decode_grant(grant).expect("its planner is sound"))
+            }
             Effect::Suspend(task) => self.suspend_task(id, task),
             Effect::Resume(task) => self.resume_task(id, task),
             Effect::Grow(task, bytes) => self.grow_task(id, task, bytes),
@@ -620,8 +623,14 @@ fn decision_name(event: &contrail_scheduler::Event) -> &'static str {
         Evicted { .. } => "summaries evicted",
         Preempted { .. } => "tasks preempted",
         WorkerLost { .. } => "workers lost",
-        MethodChosen { choice } if choice.uses_blocks() => choice.reason(),
-        LinkSaves => "links that saved their results",
+        PlanDecided { what } if what == LINK_SAVES => "links that saved their results",
+        PlanDecided { what } => {
+            [Choice::BlocksForLackOfDisk, Choice::BlocksForSlowHops, Choice::BlocksForSavepoint]
+                .map(Choice::reason)
+                .into_iter()
+                .find(|reason| what.ends_with(reason))
+                .unwrap_or("other decisions")
+        }
         PassEnded { .. } => "passes that ended early",
         Reclassified { .. } => "jobs demoted",
         _ => "other decisions",

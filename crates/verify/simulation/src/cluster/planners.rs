@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use contrail_plans::make_plan;
 use contrail_scheduler::{Effect, Limits, Message, NodeId, SeriesPlanners, Step};
 
 use super::{Cluster, Event};
@@ -25,7 +26,7 @@ pub(super) enum News {
 
 impl PlannerThread {
     pub(super) fn new(id: NodeId, limits: Limits) -> PlannerThread {
-        let planners = SeriesPlanners::new(id, limits);
+        let planners = SeriesPlanners::new(id, limits, make_plan);
         PlannerThread { planners, inbox: Vec::new(), is_busy: false }
     }
 

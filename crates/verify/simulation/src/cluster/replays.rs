@@ -4,8 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use contrail_machine::{InstructionCount, Span};
+use contrail_plans::{Grant, Work};
 use contrail_query::Policy;
-use contrail_scheduler::{Failure, Grant, NodeId, Output, Phase, Position, Series, Work};
+use contrail_scheduler::{Failure, NodeId, Output, Phase, Position, ReplayOrder, Series};
 use rand::Rng;
 
 use super::{
@@ -71,7 +72,7 @@ impl Cluster {
     pub(super) fn begin_replay(&mut self, id: NodeId, grant: &Grant) -> (State, Duration) {
         let (series, span) = (grant.job.series, grant.task.work.span().expect("a replay has one"));
         let layout = &grant.job.layout;
-        if matches!(grant.task.work, Work::Replay { recording, .. } if recording == layout.recording)
+        if matches!(grant.task.work, Work::Replay(ReplayOrder { recording, .. }) if recording == layout.recording)
         {
             assert!(span.end <= layout.instructions, "limit: a replay passes its recording's end");
         }
@@ -106,7 +107,7 @@ impl Cluster {
         mut replay: Replay,
         outputs: &mut Vec<Output>,
     ) -> (State, Duration) {
-        let Work::Replay { bytes_max, .. } = grant.task.work else {
+        let Work::Replay(ReplayOrder { bytes_max, .. }) = grant.task.work else {
             unreachable!("it is a replay")
         };
         let (series, slowness, at) = (grant.job.series, self.nodes[&id].slowness, replay.claimed);
@@ -189,7 +190,9 @@ impl Cluster {
         replay: &mut Replay,
         outputs: &mut Vec<Output>,
     ) -> Result<(), contrail_scheduler::TaskError> {
-        let Work::Replay { cuts, .. } = &grant.task.work else { unreachable!("it is a replay") };
+        let Work::Replay(ReplayOrder { cuts, .. }) = &grant.task.work else {
+            unreachable!("it is a replay")
+        };
         let (series, span) =
             (grant.job.series, Span { start: replay.unsealed_from, end: replay.claimed });
         if let Some(error) = self.injected_failure(id, grant, self.network.weather.task_failure) {

@@ -11,9 +11,9 @@ use contrail_graph::link::{
     stream::{Budget, MergeJob, Publisher, StoredRoot, Tip},
 };
 use contrail_machine::{InstructionCount, Span};
+use contrail_plans::stream::{Assignment, Course, Goal, Halt, Means, Merged, Role, Settings};
 use contrail_scheduler::{
     Admission, Answer, Blob, ExecutorId, Failure, JobId, NodeId, Peer, QueryId,
-    stream::{Assignment, Course, Goal, Halt, Means, Merged, Role, Settings},
 };
 use rand::Rng;
 
@@ -287,7 +287,8 @@ impl Cluster {
         self.canvass(id, job.series);
         // No client's query has such a number.
         let query = QueryId(self.random.random::<u128>() | 1 << 127);
-        let submit = |peer: &mut Peer| peer.submit(query, Arc::new(job), Admission::Granted, 0);
+        let submit =
+            |peer: &mut Peer| peer.submit(query, Arc::new(job.into_spec()), Admission::Granted, 0);
         self.with_peer(id, submit).ok_or_else(crashed)
     }
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
-use contrail_scheduler::{Blob, BlockInterval, Grant, NodeId, Output, TaskError, TaskId};
+use contrail_plans::{BlockInterval, Grant};
+use contrail_scheduler::{Blob, NodeId, Output, TaskError, TaskId};
 use rand::Rng;
 
 use super::{Cluster, tasks::State};
@@ -67,7 +68,7 @@ impl Cluster {
             },
             Sweep::Made(interval) => {
                 self.task(id, grant.id).state = State::Sweeping(Sweep::Waiting(interval));
-                self.with_peer(id, |peer| peer.task_awaits_frontier(grant.id));
+                self.with_peer(id, |peer| peer.task_awaits_handover(grant.id));
                 return None;
             }
             Sweep::Waiting(_) => {

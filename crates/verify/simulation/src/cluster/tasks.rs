@@ -7,9 +7,10 @@ use std::{
 
 use bytes::Bytes;
 use contrail_machine::InstructionCount;
+use contrail_plans::{DueOutputs, Grant, OutputKind, ScoutStep, Work};
 use contrail_scheduler::{
-    Blob, BlobId, DueOutputs, Failure, Grant, NodeId, OutputKind, ScoutStep, Stored, TICK,
-    TaskError, TaskId, Work, policy::SHORT_TRIAL_COST, tuning::PROBE_LASTS,
+    Blob, BlobId, Failure, NodeId, Stored, TICK, TaskError, TaskId, policy::SHORT_TRIAL_COST,
+    tuning::PROBE_LASTS,
 };
 use contrail_scout::Reason;
 use rand::{Rng, seq::IndexedRandom};
@@ -68,7 +69,8 @@ impl Cluster {
         ));
         self.tally.add("tasks", 1);
         self.tally.add("scouts", usize::from(grant.task.work.is_scout()));
-        self.tally.add("bookmarks", usize::from(grant.task.work.name() == "bookmark"));
+        self.tally
+            .add("passes saved", usize::from(matches!(grant.task.work, Work::SavePass { .. })));
         let task = grant.id;
         let (state, time) = self.begin_task(id, &grant);
         let running = Running {
