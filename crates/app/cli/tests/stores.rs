@@ -12,11 +12,10 @@ use std::{
 
 use contrail_client::Client;
 use contrail_launcher::testing::TestCluster;
-use contrail_settings::{Durability, NodeSettings, Secret, StoreSettings};
+use contrail_settings::{NodeSettings, StoreSettings};
 use contrail_store::Gateways;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStore, ObjectStoreExt, path::Path};
-use serde_json::json;
 
 use crate::harness::Folder;
 
@@ -49,34 +48,22 @@ async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
     }
 }
 
-/// SeaweedFS listens on the node's own loopback address, with the node's certificate.
-fn start_seaweed(node: &NodeSettings, folder: &Folder) -> (Process, StoreSettings) {
-    let tools = folder.ok(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/python-env"));
-    let (weed, ip) = (format!("{}/bin/weed", tools.trim()), node.api.listen.ip());
-    let credentials = [json!({ "accessKey": "contrail", "secretKey": "only-for-this-test" })];
-    let user = json!({ "name": "contrail", "credentials": credentials, "actions": ["Admin"] });
-    folder.write("s3.json", json!({ "identities": [user] }).to_string());
-    let mut server = Command::new(&weed);
-    server.args(["server", "-dir=.", "-master.telemetry=false", "-master.volumeSizeLimitMB=64"]);
-    server.args([&format!("-ip={ip}"), "-volume.minFreeSpace=0", "-s3", "-s3.config=s3.json"]);
-    server.arg("-s3.cert.file").arg(&node.tls.certificate).arg("-s3.key.file").arg(&node.tls.key);
-    let process = Process::start(&mut server, folder, "weed.log");
-    folder.ok(&format!(
-        "for try in $(seq 100); do echo s3.bucket.create -name contrail | \
-         timeout 20 {weed} shell -master={ip}:9333 2>&1 | grep 'created bucket' && exit; sleep 1; done; \
-         tail weed.log >&2; false"
-    ));
-    let settings = StoreSettings {
-        endpoints: vec![format!("https://{ip}:8333")],
-        bucket: "contrail".into(),
-        region: "us-east-1".into(),
-        credentials: Default::default(),
-        access_key: "contrail".into(),
-        secret_key: Secret::new("only-for-this-test"),
-        ca: Some(node.tls.ca.clone()),
-        durability: Durability::Vouched,
-    };
-    (process, settings)
+/// What is written or deleted through one gateway shows at once through the other.
+async fn gateways_agree(settings: &StoreSettings) {
+    let [writer, reader] = [0, 1].map(|index| {
+        let endpoints = vec![settings.endpoints[index].clone()];
+        Gateways::connect(&StoreSettings { endpoints, ..settings.clone() }).unwrap()
+    });
+    let (folder, name) = (Path::from("agreement"), Path::from("agreement/object"));
+    let count = async || reader.list(Some(&folder)).try_collect::<Vec<_>>().await.unwrap().len();
+    for round in 0..20_u8 {
+        writer.put(&name, vec![round].into()).await.unwrap();
+        assert_eq!(reader.get(&name).await.unwrap().bytes().await.unwrap(), vec![round]);
+        assert_eq!(count().await, 1);
+        writer.delete(&name).await.unwrap();
+        assert!(matches!(reader.get(&name).await, Err(Error::NotFound { .. })));
+        assert_eq!(count().await, 0);
+    }
 }
 
 /// What the catalog and the answers assume of a store.
@@ -172,10 +159,12 @@ async fn ceph() {
     serves_a_cluster(&cluster, store, &Folder::new()).await;
 }
 
+/// Most tests of a cluster rely on this store.
 #[tokio::test(flavor = "multi_thread")]
 async fn seaweedfs() {
-    let (cluster, folder) = (TestCluster::etcd(1).unwrap(), Folder::new());
-    let (_server, store) = start_seaweed(&cluster.node_settings(0).unwrap(), &folder);
+    let cluster = TestCluster::light(1).unwrap();
+    let store = cluster.node_settings(0).unwrap().store;
     keeps_the_contract(&store).await;
-    serves_a_cluster(&cluster, store, &folder).await;
+    gateways_agree(&store).await;
+    serves_a_cluster(&cluster, store, &Folder::new()).await;
 }
