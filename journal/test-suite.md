@@ -125,3 +125,55 @@ The earlier objection to a lighter load was that it hides such faults. They now 
 
 We chose the last. No test's limit or seed has changed, and the load still reaches 300.
 The second reader objects that no test takes the CPU from Ceph itself, so uploads that stand still on a starved store would now be seen less often.
+
+## Lighter clusters, and a run whose parts overlap
+
+With 1,892 tests the run took about 24 minutes, and kept no test's time. It linted, built, ran the tests with no cluster, and then ran those with one, twelve at once.
+All figures below were taken on eight cores of a machine whose load was between 10 and 150, so the wall times are high. The CPU times include the daemons.
+
+| what | wall | CPU |
+|---|---|---|
+| A test that asks one small query, on Ceph (load 11) | 11.0 s | 13.9 s |
+| The same test on SeaweedFS (load 80) | 6.6 s | 4.0 s |
+| A catalog test with three members of etcd, the quickest of five | 1.6 s | 1.1 s |
+| All 168 tests of `cluster_queries`, of which 8 ran Ceph | 3,350 s | 2,480 s |
+| 31 of the launcher's 124 cluster tests, every fourth | 830 s | 540 s |
+| 48 tests of `one_machine`, every fifth | 210 s | 220 s |
+| 82 tests of the page | 260 s | 120 s, without its cluster |
+
+In whole runs, the cluster tests had averaged 44 s. Those of `cluster_queries` now average 20 s, and their median is 13 s.
+
+### The store
+
+| option | |
+|---|---|
+| A Ceph with one monitor and one storage daemon | The supervisors demand three copies throughout, so the product would need a mode for tests. Not tried. |
+| One Ceph that all tests share | Each test must be able to freeze its own gateways, and one false alarm would fail many tests. Not tried. |
+| An S3 server of our own, or the crate `s3s-fs` | The first would share our own misreadings of S3. The second calls itself experimental, and would lengthen the build. Not tried. |
+| SeaweedFS | It was already installed for `stores.rs`. It starts in 2.3 s, with 0.35 s of CPU, and its gateways are processes of their own. |
+
+We chose SeaweedFS. Each cluster has its own, and the two gateways keep their names, addresses and certificates, so no test's body changed. All 168 tests passed at their first run.
+`weed server` cannot be used: its parts talk through sockets in `/tmp` that are named only by their ports, so two clusters would share them. Its three parts run as three processes.
+
+The price is that nodes on SeaweedFS take its durability as vouched for, and do not ask the monitors to confirm copies. The campaigns, the benchmarks' tests, `cluster_recordings`, `operating`, the page's and Python's tests, and
+the tests that starve a cluster, kill nodes during uploads, fill the store, rotate certificates or restore a backup still run Ceph. `CONTRAIL_TEST_ON_CEPH=1` runs it everywhere.
+
+**A wrong guess:** that one member of etcd would be a second gain. Three members cost about one second of CPU, so all tests keep them, and their elections.
+
+### The order
+
+Once the clusters were cheap, the sum of CPU time set the length of the run, and so no core may idle.
+
+- **The linters run beside the build**, in a target folder of their own, since Cargo locks its folder.
+- **Three lanes of tests run at once.** The last attempt to mix them failed because tests with a thread for each core starved the clusters. Now the tests that never read a clock get only idle time.
+  The other tests without a cluster are kept to half of the cores, which also halves their threads, and have a niceness of 5. The clusters may use every core.
+- **Three limits replace the one of twelve:** 13 clusters with Ceph, among which a campaign or a benchmark counts twice, 9 light ones, and 4 that have only etcd or only monitors. By the times above, each group needs six to eight minutes.
+- **CI builds without line tables.** That saves a tenth: the catalog's crate took 69 s of CPU against 77, and the benchmarks' took 126 against 141.
+  `opt-level = 1` saved another 12 to 13%, and was not taken, since the tests would then time slower code. Without any optimization the node, the command and their tests build several times faster, but the tests of timing and of huge answers need it.
+
+### Faults that land by luck
+
+`until_a_fault_strikes` repeats a trial whose fault came after the query's end, and checks the answer of every trial. A pause point would have to hold a replay inside an executor. The scheduler rightly moves a replay that stands still,
+and so the test could no longer tell that its own fault had moved the work. The retries stay. In one run of each of the six tests that use them, no trial missed.
+
+The long sleeps stay too. Each shows that something does not happen for a time, such as the 33 s for which a download may pause, so there is no event to wait for.
