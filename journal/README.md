@@ -99,6 +99,7 @@ The problems that they describe are still real.
 - [Generating a run of any size](guests-pacing.md), and [making the guests hard](guests-hard-cases.md)
 - [Ordinary programs](ordinary-programs.md), [Linux's calls inside the guest](linux-in-the-guest.md), and [how fast a recorded Redis serves](recorded-redis.md)
 - [Who was affected](who-was-affected.md), and [following a flow across services](across-services.md), also [where a run lags or has expired](flows-through-parts-of-runs.md), and [which peers are outside](declared-outside-peers.md), and [where a flow's list of recordings is kept](flow-scopes-in-the-store.md)
+- [Answers about dropped lengths](answers-on-later-lengths.md)
 
 ## Testing
 

@@ -150,7 +150,7 @@ impl Folders<'_> {
     fn follow(self, scope: &Scope, query: Query, with_crossings: bool) -> anyhow::Result<Followed> {
         let query = scope.first_query(query).map_err(bad_input)?;
         let flow = contrail_flows::follow(&self, scope, query)?;
-        let mut outline = Outline::of(&flow, |id| self.open(id))?;
+        let mut outline = Outline::of(&flow, scope, |id| self.open(id))?;
         for (id, recording) in flow.recordings.iter().zip(&mut outline.recordings) {
             recording.name = self.targets[id].0.name();
         }

@@ -2,18 +2,22 @@
 //!
 //! A fresh length is entered like any other, but nothing is promised of it, and every later length has
 //! all of its events. So each save drops an old one, and the catalog does not grow. One that a request
-//! has named is *asked about*, and stays far longer. One that a follower replays, or from which a saved answer is computed on demand,
-//! is pinned. So is one from which a stored answer could be repaired, but only while there is room. No clock is involved.
+//! has named is *asked about*, and stays far longer. One that a follower replays is pinned. No clock is involved.
+//!
+//! An answer about a length that has been dropped is computed on a [later one](Catalog::later_length) with the same
+//! start. There always is one, since the last length of each start is never dropped.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fmt::Display;
 
-use contrail_etcd::{Compare, CompareOp, KeyValue, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, KeyValue, TxnOp};
+use contrail_machine::InstructionCount;
 use contrail_recording::RecordingId;
 use object_store::{ObjectStoreExt, PutPayload};
 
+use crate::layout::count_in;
 use crate::state::{Folder, absent, asked_key, fresh_key, length_key, present, recording_in};
-use crate::{ATTEMPTS_MAX, Catalog, Error, UploadId};
+use crate::{ATTEMPTS_MAX, Catalog, Error, Length, UploadId};
 
 /// About two minutes of them, in which whoever was shown an ID can ask about it.
 pub const FRESH_LENGTHS_MAX: usize = 32;
@@ -21,12 +25,7 @@ pub const FRESH_LENGTHS_MAX: usize = 32;
 pub(crate) const ASKED_LENGTHS_MAX: usize = 512;
 /// Even a hold must not let readers fill a run's quota of lengths, and so stop its saves.
 const HELD_ASKED_LENGTHS_MAX: usize = 16_384;
-/// From this used ratio of the store on, no length stays for a repair alone. It would soon push graphs out.
-const REPAIRS_USED_RATIO_MAX: f64 = 0.65;
-/// Nor may those fill a run's quota. By default no more queries are kept.
-const REPAIR_LENGTHS_MAX: usize = 20_000;
-const FOR_REPAIR: &str = "for repair";
-/// `RECORDING/HOLDER`: nothing, or [`FOR_REPAIR`]. These lie outside the catalog, so that backups have them.
+/// `RECORDING/HOLDER`.
 const FRESH_PINS: &str = "/contrail/fresh-pins/";
 
 impl Catalog {
@@ -36,12 +35,31 @@ impl Catalog {
         format!("{FRESH_PINS}{id}/{holder}")
     }
 
-    /// The same for a holder that needs the length only if the store damages its answer. It writes nothing
-    /// unless the length is a fresh one of `folder`.
-    pub fn pin_for_repair(folder: UploadId, id: RecordingId, holder: impl Display) -> TxnOp {
-        let is_lasting = [fresh_key, asked_key].map(|key| absent(&format!("{}{id}", key(folder))));
-        let pin = TxnOp::put(Catalog::fresh_pin_key(id, holder), FOR_REPAIR, None);
-        TxnOp::txn(Txn::new().when(is_lasting).or_else([pin]))
+    /// A length of the claim `name` that begins at `start`, and has at least so many `instructions`. A length
+    /// that began later would lack sources, and so change an answer.
+    pub async fn later_length(
+        &self,
+        name: UploadId,
+        start: InstructionCount,
+        instructions: InstructionCount,
+    ) -> Result<Option<RecordingId>, Error> {
+        let Some(entry) = self.entry(name).await? else { return Ok(None) };
+        let fits = |length: &Length| {
+            length.facts.start.instructions == start && length.facts.instructions >= instructions
+        };
+        // The lasting one comes first, since no later save drops it.
+        if let Some(length) = entry.lasting.into_iter().chain([entry.length]).find(fits) {
+            return Ok(Some(length.id));
+        }
+        for path in self.paths_under(&name.generation(start)).await?.iter().rev() {
+            if let Some(manifest) = self.read(path).await?
+                && let Some(length) = self.length_in(name, RecordingId::of(&manifest)).await?
+                && fits(&length)
+            {
+                return Ok(Some(length.id));
+            }
+        }
+        Ok(None)
     }
 
     /// Keeps a fresh length of `folder` for longer. It does nothing to any other length.
@@ -90,36 +108,7 @@ impl Catalog {
         let spared =
             if folder.label.is_held { HELD_ASKED_LENGTHS_MAX } else { self.asked_lengths_max };
         let asked = self.etcd.list(&asked_key(name)).await?;
-        let has_room = self.space().await.is_none_or(|it| it.used_ratio < REPAIRS_USED_RATIO_MAX);
-        let excess =
-            if has_room { asked.len().saturating_sub(REPAIR_LENGTHS_MAX) } else { asked.len() };
-        let needless = self.unpinned_among(all_but_newest(asked, spared), excess).await?;
-        self.drop_fresh(name, needless).await
-    }
-
-    /// The first `excess` lose their pins for repairs.
-    async fn unpinned_among(
-        &self,
-        keys: Vec<KeyValue>,
-        excess: usize,
-    ) -> Result<Vec<KeyValue>, Error> {
-        if keys.is_empty() {
-            return Ok(keys);
-        }
-        let (mut pins, mut unpinned) = (HashMap::<_, Vec<_>>::new(), Vec::new());
-        for pin in self.etcd.list(FRESH_PINS).await? {
-            let id =
-                || pin.key_str().ok()?.strip_prefix(FRESH_PINS)?.split('/').next()?.parse().ok();
-            pins.entry(id()).or_default().push(pin);
-        }
-        for (place, key) in keys.into_iter().enumerate() {
-            let pins = pins.remove(&recording_in(&key)).unwrap_or_default();
-            if pins.iter().all(|pin| place < excess && pin.value() == FOR_REPAIR.as_bytes()) {
-                self.delete_keys(&pins).await?;
-                unpinned.push(key);
-            }
-        }
-        Ok(unpinned)
+        self.drop_fresh(name, all_but_newest(asked, spared)).await
     }
 
     /// An etcd that went back may list fresh lengths that have been dropped. `stored` has most of the rest.
@@ -147,7 +136,9 @@ impl Catalog {
             if folder.value.ends_at(id) {
                 continue;
             }
-            if self.head(&name.lasting_notice(id)).await?.is_some() {
+            if self.head(&name.lasting_notice(id)).await?.is_some()
+                || self.is_last_of_its_start(name, &folder.value, id).await?
+            {
                 self.change([], forget_freshness(name, id)).await?;
                 continue;
             }
@@ -162,6 +153,25 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+
+    /// Whether every later length of the run begins later than this one, so that none can stand in for it.
+    async fn is_last_of_its_start(
+        &self,
+        name: UploadId,
+        folder: &Folder,
+        id: RecordingId,
+    ) -> Result<bool, Error> {
+        let newest_start = folder.newest.as_ref().map(|newest| newest.facts.start);
+        let Some(newest_start) = newest_start.filter(|start| !start.is_zero()) else {
+            return Ok(false);
+        };
+        let length = self.length_in(name, id).await?;
+        let Some(Length { facts, .. }) = length.filter(|it| it.facts.start != newest_start) else {
+            return Ok(false);
+        };
+        let last_manifests = self.paths_under(&name.generation(facts.start.instructions)).await?;
+        Ok(last_manifests.iter().filter_map(count_in).max() == Some(facts.instructions))
     }
 }
 

@@ -46,11 +46,14 @@ pub(crate) enum Subject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
     Full,
+    /// The query's length is gone, but the token may read its run. So it may read what is saved, and have
+    /// the answer computed again on a later length.
+    RunOnly(RecordingId),
     /// The query is the token's own, but for the token this recording has been deleted.
     SavedOnly(RecordingId),
 }
 
-/// Whether one request may read its subject's recording, as of the latest check. At first it may not.
+/// Whether one request may have its subject's recording read, as of the latest check. At first it may not.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RecordingRight(Arc<AtomicBool>);
 
@@ -60,7 +63,7 @@ impl RecordingRight {
     }
 
     pub(crate) fn update(&self, access: Access) {
-        self.0.store(access == Access::Full, Ordering::Relaxed);
+        self.0.store(!matches!(access, Access::SavedOnly(_)), Ordering::Relaxed);
     }
 }
 
@@ -238,9 +241,13 @@ impl Node {
             }
             (Ok(_), _) => Ok(Access::Full),
             (Err(error), is_own) => match error.code {
-                ErrorCode::UnknownRecording if is_own => saved_only().await,
+                ErrorCode::UnknownRecording if is_own => {
+                    let saved_only = saved_only().await?;
+                    let reads_run = self.reads_run_of(token, &origin).await?;
+                    Ok(if reads_run { Access::RunOnly(id) } else { saved_only })
+                }
                 ErrorCode::UnknownRecording if self.reads_run_of(token, &origin).await? => {
-                    Ok(Access::SavedOnly(id))
+                    Ok(Access::RunOnly(id))
                 }
                 ErrorCode::UnknownRecording => Err(deleted()),
                 ErrorCode::Forbidden

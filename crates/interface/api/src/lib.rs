@@ -8,6 +8,7 @@ mod flows;
 mod graphs;
 mod investigation;
 mod known_span;
+mod length_counts;
 mod moment;
 mod names;
 mod number;
@@ -36,6 +37,7 @@ pub use investigation::{
 pub use known_span::{
     Gaps, KnownSpan, Lifetime, Present, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,
 };
+pub use length_counts::LengthCounts;
 pub use moment::{Moment, MomentError, times_between};
 pub use names::{Named, Readable, absent_names, fits_pattern};
 pub use number::{Big, parse_count};

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, hash_map::Entry};
 
-use contrail_recording::OwnAddresses;
+use contrail_recording::{OwnAddresses, Side};
 
 use crate::{Scope, Site};
 
@@ -35,7 +35,8 @@ impl<'a, S: Site> AddressBook<'a, S> {
         Ok(match self.known.entry((service, notices)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(slot) => {
-                slot.insert(self.scope.open(self.site, service)?.own_addresses(notices)?)
+                let inputs = self.scope.services[service].event_limit(Side::Inputs);
+                slot.insert(self.scope.open(self.site, service)?.own_addresses(inputs, notices)?)
             }
         })
     }

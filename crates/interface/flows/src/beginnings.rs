@@ -39,7 +39,10 @@ impl Beginnings {
             for (direction, side) in [Side::Inputs, Side::Outputs].into_iter().enumerate() {
                 let mut reader = recording.event_bytes(side);
                 for event in recording.events(side, &selector) {
-                    let Event { channel, position, len, .. } = event?;
+                    let Event { number, channel, position, len, .. } = event?;
+                    if number.0 >= scope.services[service].event_limit(side) {
+                        break;
+                    }
                     if let Some(both) = beginnings.get_mut(&(service, channel))
                         && let room @ 1.. = BEGINNING_BYTES - both[direction].len()
                     {

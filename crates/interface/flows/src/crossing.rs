@@ -9,8 +9,7 @@ use contrail_api::{Direction, Fate};
 use contrail_machine::{Channel, Event, Position};
 use contrail_query::{Grain, Range};
 use contrail_recording::{
-    ARGUMENTS_CHANNEL, Connection, Ending, Legend, PlacedEvent, Recording, Side, StreamOffsets,
-    identities,
+    ARGUMENTS_CHANNEL, Connection, Legend, PlacedEvent, Recording, Side, StreamOffsets, identities,
 };
 
 use crate::flow::{Parts, is_in_doubt, without};
@@ -197,7 +196,7 @@ impl<'a, S: Site> Crossings<'a, S> {
         let recording = self.scope.open(self.site, destination)?;
         let overlaps = self.overlaps(destination, &recording, departures)?;
         let there = hashes(&recording, near_side(direction), overlaps.iter().map(Overlap::there))?;
-        let is_unfinished = recording.facts().end == Ending::CutShort;
+        let is_unfinished = self.scope.services[destination].is_unfinished(&recording);
         drop(recording);
         let recording = self.scope.open(self.site, service)?;
         let here = hashes(&recording, far_side(direction), overlaps.iter().map(|it| it.here))?;
@@ -260,7 +259,11 @@ impl<'a, S: Site> Crossings<'a, S> {
         }
         let (mut overlaps, side) = (Vec::new(), near_side(self.scope.direction));
         let most = crate::FLOW_BYTES_MAX as usize / 2 / size_of::<Overlap>();
+        let event_limit = self.scope.services[destination].event_limit(side);
         let add = |PlacedEvent { event, offsets: there }| {
+            if event.number.0 >= event_limit {
+                return;
+            }
             let own = &by_channel[&event.channel];
             let own = &own[own.partition_point(|&it| departures[it].offsets.last < there.first)..];
             for &departure in own.iter().take_while(|&&it| departures[it].offsets.overlaps(there)) {

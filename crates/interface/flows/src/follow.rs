@@ -62,10 +62,11 @@ pub fn follow<S: Site>(site: &S, scope: &Scope, mut first_query: Query) -> Resul
         }
         // This comes after the answers, which have waited for the graphs.
         for Step { service, query } in &steps {
-            let Service { recording, gaps, .. } = scope.services[*service];
+            let Service { recording, gaps, counts, .. } = scope.services[*service];
+            let clipped = || counts.map_or_else(|| query.clone(), |counts| counts.clip(query));
             if gaps.expired_before.is_some()
                 && !needs_expired.contains(service)
-                && site.may_have_expired_sources(recording, query)?
+                && site.may_have_expired_sources(recording, &clipped())?
             {
                 needs_expired.insert(*service);
             }
@@ -104,7 +105,9 @@ fn ask<S: Site>(
 ) -> Result<BTreeMap<usize, Ends>, S::Error> {
     let all = Mutex::new(BTreeMap::<usize, Ends>::new());
     side_by_side(steps, site.queries_at_once(), |Step { service, query }| {
-        site.answer(scope.services[*service].recording, query, &mut |block: &Block| {
+        let Service { recording, counts, .. } = scope.services[*service];
+        let query = counts.map_or_else(|| query.clone(), |counts| counts.clip(query));
+        site.answer(recording, &query, &mut |block: &Block| {
             let rows = Rows::unpack(block).map_err(Error::from)?;
             let mut all = all.lock().expect("no holder panics");
             all.entry(*service).or_default().add_rows(&rows);

@@ -202,6 +202,10 @@ impl Scope {
         self.services.iter().map(|service| service.recording)
     }
 
+    pub fn service(&self, recording: RecordingId) -> Option<&Service> {
+        self.services.iter().find(|service| service.recording == recording)
+    }
+
     /// The recordings besides the question's whose runs can grow, and which can therefore expire as lengths.
     pub fn growing_lengths(&self) -> impl Iterator<Item = RecordingId> {
         self.services

@@ -2,12 +2,12 @@
 
 use contrail_api::{Big, EventGroup, Fate, Gaps, Grouping, KeptFrom, RecordingName};
 use contrail_query::{Grain, Range};
-use contrail_recording::{Ending, Error, Recording, RecordingId};
+use contrail_recording::{Error, Recording, RecordingId};
 use contrail_views::{Involved, Sifting};
 use serde::{Deserialize, Serialize};
 
 use crate::side_by_side::side_by_side;
-use crate::{Flow, Part, far_side};
+use crate::{Flow, Part, Scope, far_side};
 
 const PEERS_TOLD: usize = 5;
 const READS_AT_ONCE: usize = 4;
@@ -36,11 +36,12 @@ impl Outline {
     /// It depends only on the flow and its recordings, so every attempt stores the same bytes.
     pub fn of<E: From<Error> + Send>(
         flow: &Flow,
+        scope: &Scope,
         open: impl Fn(RecordingId) -> Result<Recording, E> + Sync,
     ) -> Result<Outline, E> {
         let describe = |&id: &RecordingId| {
             let recording = open(id)?;
-            let unfinished = recording.facts().end == Ending::CutShort;
+            let unfinished = scope.service(id).is_some_and(|it| it.is_unfinished(&recording));
             let kept_from = KeptFrom::of(recording.start());
             Ok::<_, E>(RecordingName {
                 id: id.to_string(),

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use contrail_api::Fate;
 use contrail_query::Range;
-use contrail_recording::{Addresses, Connection};
+use contrail_recording::{Addresses, Connection, Side};
 
 use crate::address_book::AddressBook;
 use crate::beginnings::Beginnings;
@@ -146,7 +146,9 @@ impl Found {
     ) -> Result<Found, S::Error> {
         let count = AtomicUsize::new(0);
         let search = |&service: &usize| {
-            let connections = scope.open(site, service)?.connections(wanted, FOUND_MAX)?;
+            let mut connections = scope.open(site, service)?.connections(wanted, FOUND_MAX)?;
+            let inputs = scope.services[service].event_limit(Side::Inputs);
+            connections.retain(|connection| connection.opening.number.0 < inputs);
             let has_room = count.fetch_add(connections.len(), Ordering::Relaxed) < FOUND_MAX;
             Ok::<_, S::Error>((service, if has_room { connections } else { Vec::new() }))
         };

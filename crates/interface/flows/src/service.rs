@@ -4,9 +4,9 @@
 //! because that has not been saved yet, or has expired. `journal/flows-through-parts-of-runs.md` has the
 //! other rules that were weighed.
 
-use contrail_api::{Big, Direction, Gaps, KnownSpan};
+use contrail_api::{Big, Direction, Gaps, KnownSpan, LengthCounts};
 use contrail_query::{Observed, Query, Range};
-use contrail_recording::{Error, Recording, RecordingId, Side};
+use contrail_recording::{Ending, Error, Recording, RecordingId, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::{SKEW_NANOSECONDS, with_skew};
@@ -45,13 +45,26 @@ pub struct Service {
     /// What it lacks that a flow needs once it has entered it, since a service can keep bytes for any time.
     #[serde(default, skip_serializing_if = "Gaps::is_empty")]
     pub gaps: Gaps,
+    /// With these, the [`Site`](crate::Site) may open a later length in its place, whose further events are ignored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counts: Option<LengthCounts>,
 }
 
 impl Service {
     /// One that lacks nothing.
     pub fn new(recording: RecordingId, times: Range) -> Service {
-        let (can_grow, unsaved, expired, gaps) = Default::default();
-        Service { recording, times, can_grow, unsaved, expired, gaps }
+        let (can_grow, unsaved, expired, gaps, counts) = Default::default();
+        Service { recording, times, can_grow, unsaved, expired, gaps, counts }
+    }
+
+    /// No event of this length has such a number, or a greater one.
+    pub(crate) fn event_limit(&self, side: Side) -> u64 {
+        self.counts.map_or(u64::MAX, |counts| counts.events(side))
+    }
+
+    /// `opened` is its recording, or the later length that stands in for that.
+    pub(crate) fn is_unfinished(&self, opened: &Recording) -> bool {
+        self.can_grow || opened.facts().end == Ending::CutShort
     }
 
     /// Its `times`, and those after them in which it was idle.

@@ -6,7 +6,7 @@
 
 use contrail_api::Fate;
 use contrail_query::Range;
-use contrail_recording::{Connection, Legend};
+use contrail_recording::{Connection, Legend, Side};
 
 use crate::address_book::AddressBook;
 use crate::pairing::End;
@@ -124,7 +124,9 @@ impl<'a, S: Site> Judge<'a, S> {
         }
         let recording = self.scope.open(self.site, service)?;
         // Only its first output tells, which may be yet to come, or have expired.
-        let is_unknown = recording.facts().outputs == 0 || recording.start().outputs > 0;
+        let outputs = self.scope.services[service].event_limit(Side::Outputs);
+        let is_unknown =
+            recording.facts().outputs.min(outputs) == 0 || recording.start().outputs > 0;
         let has_addresses = is_unknown || Legend::new(&recording).speaks_protocol()?;
         Ok(*self.has_addresses[service].insert(has_addresses))
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use contrail_api::{Big, Direction, Fate, Gaps, KnownSpan, Lifetime};
+use contrail_api::{Big, Direction, Fate, Gaps, KnownSpan, LengthCounts, Lifetime};
 use contrail_flows::{Demand, Flow, Outline, Scope, Service, Site, follow};
 use contrail_machine::InstructionCount;
 use contrail_query::sets::{self, Block};
@@ -106,7 +106,7 @@ impl Recorded {
         let scope = Scope::new(direction, query.policy, times, start, others).unwrap();
         let scope = scope.with_outside(&self.1);
         let flow = follow(self, &scope, scope.first_query(query).unwrap()).unwrap();
-        let outline = Outline::of(&flow, |id| self.open(id)).unwrap();
+        let outline = Outline::of(&flow, &scope, |id| self.open(id)).unwrap();
         let blocks = flow.to_blocks(&scope, &outline);
         let stored = Vec::from_iter(blocks.iter().flat_map(|it| it.bytes().to_vec()));
         let (stored_flow, stored_outline) = Flow::from_blocks(&scope, &stored).unwrap();
@@ -510,7 +510,7 @@ fn a_flow_that_is_computed_again_finds_the_gaps_that_were_stored() {
     let scope = Scope::new(Direction::Sources, Policy::Data, Range::ALL, own, []).unwrap();
     let cleared = follow(&site, &scope, scope.first_query(Query::default()).unwrap()).unwrap();
     let flows = [Flow { gaps: vec![(own.recording, gaps)], ..cleared.clone() }, cleared];
-    let outline = |flow: &Flow| Outline::of(flow, |id| site.open(id)).unwrap();
+    let outline = |flow: &Flow| Outline::of(flow, &scope, |id| site.open(id)).unwrap();
     for [first, second] in [[&flows[0], &flows[1]], [&flows[1], &flows[0]]] {
         let stored = first.to_blocks(&scope, &outline(first));
         assert_ne!(second.to_blocks(&scope, &outline(second)), stored);
@@ -732,4 +732,80 @@ fn a_client_that_was_accepted_after_a_run_ended_may_be_that_run_unless_another_c
     let back = site.over_by(1, killed_at);
     assert_eq!(site.fates_beside(&[back], waiting), [(0, Fate::Unsaved, 4)]);
     assert_eq!(site.fates_beside(&[back], later), [(0, Fate::Unrecorded, 4)]);
+}
+
+/// Opens the whole runs in place of the earlier lengths.
+struct LaterLengths<'a> {
+    earlier: &'a Recorded,
+    whole: &'a Recorded,
+}
+
+impl LaterLengths<'_> {
+    fn later(&self, id: RecordingId) -> RecordingId {
+        self.whole.0[self.earlier.place(id)].1.id()
+    }
+}
+
+impl Site for LaterLengths<'_> {
+    type Error = anyhow::Error;
+
+    fn open(&self, id: RecordingId) -> anyhow::Result<Recording> {
+        self.whole.open(self.later(id))
+    }
+
+    fn answer(
+        &self,
+        id: RecordingId,
+        query: &Query,
+        take: &mut dyn FnMut(&Block) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.whole.answer(self.later(id), query, take)
+    }
+
+    fn may_have_expired_sources(&self, id: RecordingId, query: &Query) -> anyhow::Result<bool> {
+        self.whole.may_have_expired_sources(self.later(id), query)
+    }
+
+    fn queries_at_once(&self) -> usize {
+        1
+    }
+}
+
+fn stored_blocks(site: &impl Site<Error = anyhow::Error>, scope: &Scope) -> Vec<Block> {
+    let flow = follow(site, scope, scope.first_query(Query::default()).unwrap()).unwrap();
+    flow.to_blocks(scope, &Outline::of(&flow, scope, |id| site.open(id)).unwrap())
+}
+
+#[test]
+fn a_flow_has_the_same_bytes_on_later_lengths_of_its_runs() {
+    let (mut system, mut moments) = (System::with_services(2), Vec::new());
+    for port in [5000, 5000, 5001] {
+        let client = system.accept(0, "192.0.2.1:4000");
+        moments.push(system.guests());
+        let [near, far] = system.connect(0, 1, port);
+        system.receive(client, b"card", Route::to(near));
+        moments.push(system.guests());
+        system.read(far, 4, Route::to(far));
+        system.read(near, 4, Route::to(client));
+        moments.push(system.guests());
+    }
+    let whole = Recorded::new(system.guests());
+    for (front, back) in moments.iter().flat_map(|front| moments.iter().map(move |it| (front, it)))
+    {
+        let mut earlier = Recorded::new(system.guests());
+        for (service, guests) in [front, back].into_iter().enumerate() {
+            earlier.end_early(service, &guests[service]);
+            earlier.0[service].0.traffic.clone_from(&guests[service].traffic);
+        }
+        let services = [0, 1].map(|service| Service {
+            counts: Some(LengthCounts::from(earlier.0[service].1.facts())),
+            ..earlier.with_lifetime(service, Lifetime::default())
+        });
+        for direction in [Direction::Sinks, Direction::Sources] {
+            let scope =
+                Scope::new(direction, Policy::Data, Range::ALL, services[0], services).unwrap();
+            let later = LaterLengths { earlier: &earlier, whole: &whole };
+            assert_eq!(stored_blocks(&later, &scope), stored_blocks(&earlier, &scope));
+        }
+    }
 }

@@ -11,6 +11,7 @@ mod attacks;
 mod audit;
 mod blocks;
 mod commands;
+mod dropped_lengths;
 mod earlier_releases;
 mod exactness;
 mod expiring_flows;

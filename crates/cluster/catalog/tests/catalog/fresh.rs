@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use contrail_catalog::{Catalog, FRESH_LENGTHS_MAX, Role, pin};
 use contrail_etcd::{Lease, Txn, TxnOp};
+use contrail_recording::{Manifest, RecordingId};
 
-use crate::fixture::{Fixture, Sample};
-use crate::service::Service;
+use crate::fixture::{Commands, Fixture, Sample, user};
+use crate::service::{KEPT_ROUNDS, Service, clean};
 
 /// Enough intervals to push out every fresh length before them.
 const INTERVALS: usize = FRESH_LENGTHS_MAX / 2 + 1;
@@ -120,36 +121,69 @@ async fn an_etcd_that_goes_back_lists_no_dropped_length_and_drops_no_acknowledge
     }
 }
 
-/// Whether the fresh length of a stored answer stays once so many `percent` of the store are used.
-async fn stays_for_repair_at(percent: u64) -> bool {
+/// The length that stands in for `length`, once that is dropped.
+async fn stand_in(catalog: &Catalog, service: &Service, length: &Sample) -> Option<RecordingId> {
+    let facts = length.parsed().facts().clone();
+    catalog
+        .later_length(service.upload, facts.start.instructions, facts.instructions)
+        .await
+        .unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fresh_length_that_is_dropped_from_a_full_store_has_a_later_one_until_its_run_is_deleted()
+{
     let fixture = Fixture::start().await;
     let catalog = &fixture.catalog.clone().with_asked_lengths_max(0);
     let mut service = Service::start(catalog).await;
-    let (seen, answered) = (send_fresh(&mut service).await, send_fresh(&mut service).await);
-    for length in [&seen, &answered] {
-        catalog.note_interest(service.upload, length.id).await.unwrap();
+    let answered = send_fresh(&mut service).await;
+    catalog.note_interest(service.upload, answered.id).await.unwrap();
+    let lasting = service.serve().await;
+    crate::space::report(&fixture, 65).await;
+    catalog.clean(u32::MAX).await.unwrap();
+    assert!(!answered.is_listed(catalog).await);
+    assert_eq!(stand_in(catalog, &service, &answered).await, Some(lasting.id));
+
+    catalog.delete_named(lasting.id, None, &user("ada")).await.unwrap();
+    assert_eq!(stand_in(catalog, &service, &answered).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_dropped_length_has_a_later_one_with_its_own_start_until_that_start_expires() {
+    let fixture = Fixture::start().await;
+    let catalog = &fixture.catalog.clone().with_asked_lengths_max(0);
+    let (mut service, mut answered) = (Service::start(catalog).await, Vec::new());
+    let (mut across_a_new_start, mut expired) = (0, 0);
+    for _ in 0..3 * KEPT_ROUNDS {
+        // No lasting length follows the second fresh one before the start may move.
+        let [before, lasting, after] = service.record();
+        for (length, role) in
+            [(&before, Role::Fresh), (&lasting, Role::Length), (&after, Role::Fresh)]
+        {
+            service.send(length, role).await;
+            catalog.note_interest(service.upload, length.id).await.unwrap();
+        }
+        service.take_advice(&lasting).await;
+        answered.extend([before, after]);
+        clean(catalog).await;
+
+        let entry = catalog.entry(service.upload).await.unwrap().unwrap();
+        for length in &answered {
+            let (facts, found) =
+                (length.parsed().facts().clone(), stand_in(catalog, &service, length).await);
+            if facts.start.instructions < entry.kept_from {
+                assert_eq!(found, None);
+                expired += 1;
+                continue;
+            }
+            let manifest = catalog.read_manifest(found.expect("it has none")).await.unwrap();
+            let later = Manifest::parse(&manifest).unwrap().facts().clone();
+            assert!(later.start == facts.start && later.instructions >= facts.instructions);
+            let is_dropped = !length.is_listed(catalog).await;
+            across_a_new_start += u32::from(is_dropped && facts.start != entry.length.facts.start);
+        }
     }
-    let pin = Catalog::pin_for_repair(service.upload, answered.id, "query");
-    fixture.etcd.txn(Txn::new().and_then([pin])).await.unwrap();
-    serve(&mut service, 1).await;
-    catalog.clean(u32::MAX).await.unwrap();
-    assert!(!seen.is_listed(catalog).await);
-    answered.assert_whole(catalog).await;
-
-    crate::space::report(&fixture, percent).await;
-    catalog.clean(u32::MAX).await.unwrap();
-    answered.is_listed(catalog).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fresh_length_stays_for_the_repair_of_its_answer_while_the_store_has_room() {
-    assert!(stays_for_repair_at(64).await);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fresh_length_stays_for_the_repair_of_its_answer_in_a_full_store() {
-    let stays = stays_for_repair_at(65).await;
-    contrail_testkit::open_bug("AB4", "it is gone", || assert!(stays, "it is gone"));
+    assert!(across_a_new_start > 0 && expired > 0, "{across_a_new_start}, {expired}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

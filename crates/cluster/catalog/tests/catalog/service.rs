@@ -105,12 +105,18 @@ impl Service {
     pub(crate) async fn serve(&mut self) -> Sample {
         let [before, lasting, after] = self.record();
         self.send(&before, Role::Fresh).await;
-        let saved = self.send(&lasting, Role::Length).await.length.facts.instructions;
+        self.send(&lasting, Role::Length).await;
         self.send(&after, Role::Fresh).await;
+        self.take_advice(&lasting).await;
+        lasting
+    }
+
+    /// Lets later lengths begin where the cluster allows, once `lasting` is saved.
+    pub(crate) async fn take_advice(&self, lasting: &Sample) {
+        let saved = lasting.parsed().facts().instructions;
         let keep_from =
             self.catalog.note_heartbeat(self.upload, &user("ada"), Some(KEPT)).await.unwrap();
         self.retention.set(Some(RetentionOrder { keep_from, saved, key_period: Duration::ZERO }));
-        lasting
     }
 
     /// So many intervals, each followed by a round of cleaning under retention.

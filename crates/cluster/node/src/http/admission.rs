@@ -90,7 +90,7 @@ impl Guard {
 
     fn require_enough(&self, access: Access) -> Result<(), ApiError> {
         match access {
-            Access::SavedOnly(id) if self.needs_recording => {
+            Access::SavedOnly(id) | Access::RunOnly(id) if self.needs_recording => {
                 Err(refusal(contrail_catalog::Error::UnknownRecording(id)))
             }
             _ => Ok(()),

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use contrail_api::{
-    Across, ApiError, Direction, KnownSpan, Newcomer, QueryStatus, RecordingFilter, RecordingList,
-    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, SavedRecording, Token, times_between, unix_nanoseconds,
+    Across, ApiError, Direction, KnownSpan, LengthCounts, Newcomer, QueryStatus, RecordingFilter,
+    RecordingList, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, SavedRecording, Token, times_between,
+    unix_nanoseconds,
 };
 use contrail_flows::{Demand, Scope, latest_time_asked};
 use contrail_query::{Query, Range};
@@ -93,7 +94,8 @@ async fn widen(
     let (mut services, mut held) = (Vec::new(), HashMap::new());
     for (claim, span) in runs.all() {
         let found = demand.service(parse("recording ID", &claim.id)?, *span, earlier(claim));
-        services.push(found);
+        let counts = found.can_grow.then(|| LengthCounts::from(&claim.facts));
+        services.push(contrail_flows::Service { counts, ..found });
         held.insert(found.recording, &claim.claim);
     }
     let own = services.remove(0);

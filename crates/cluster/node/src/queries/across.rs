@@ -8,6 +8,7 @@
 //! Their list can have hundreds of kilobytes, so etcd has it only while the flow runs. The coordinator stores it
 //! together with the answer, and the record of a flow that has ended is [abridged](SavedAcross::for_record_in).
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use contrail_answers::{Writer, sha256_of};
@@ -69,6 +70,8 @@ struct ClusterSite {
     attempt: Arc<Attempt>,
     id: QueryId,
     record: Record,
+    /// For a repair: the later lengths that are read in place of those that have been dropped.
+    stand_ins: HashMap<RecordingId, RecordingId>,
     /// On the account of the record's user.
     engine: Engine,
     source: Source,
@@ -182,6 +185,10 @@ impl Queries {
         writer: &mut Writer,
     ) -> Result<AnswerSummary, Stop> {
         let question = record.job.question().expect("a link goes across nothing").clone();
+        let stand_ins = match question.across.as_ref().filter(|_| record.state.is_repairing()) {
+            Some(across) => self.stand_ins_for(across).await.map_err(|_| Stop::Postponed)?,
+            None => HashMap::new(),
+        };
         let (interest, _until_dropped) = Interest::new();
         let kept_steps = Arc::new(KeptSteps::new(self.part_store(*id), record.attempts > 1));
         tokio::spawn(delete_once_done(kept_steps.clone(), attempt.clone()));
@@ -190,6 +197,7 @@ impl Queries {
             attempt: attempt.clone(),
             id: *id,
             record: record.clone(),
+            stand_ins,
             engine: self.parts.engine.for_user(&record.user),
             source: question.source(),
             first_step: Some(first_step).into(),
@@ -205,7 +213,7 @@ impl Queries {
             let scope = &across.as_ref().expect("the caller has checked").scope;
             let follow = |scope: &Scope| {
                 let flow = contrail_flows::follow(&site, scope, query.clone())?;
-                let outline = Outline::of(&flow, |id| site.open(id))?;
+                let outline = Outline::of(&flow, scope, |id| site.open(id))?;
                 Ok::<_, Stop>((flow, outline))
             };
             let (flow, outline) = follow(scope)?;
@@ -237,6 +245,10 @@ async fn delete_once_done(kept_steps: Arc<KeptSteps>, attempt: Arc<Attempt>) {
 }
 
 impl ClusterSite {
+    fn length_for(&self, recording: RecordingId) -> RecordingId {
+        self.stand_ins.get(&recording).copied().unwrap_or(recording)
+    }
+
     fn block_on<T>(&self, work: impl Future<Output = Result<T, Stop>>) -> Result<T, Stop> {
         let _within_the_runtime = self.runtime.enter();
         self.interest.block_on(work).unwrap_or(Err(Stop::LetGo))
@@ -248,6 +260,7 @@ impl ClusterSite {
         query: &Query,
     ) -> Result<Step<'_, Run, Option<Place>>, Stop> {
         let pin = self.queries.query_store.pin_as_used(self.id, &self.record.user, recording);
+        let recording = self.length_for(recording);
         tokio::try_join!(pin, self.queries.find_workers(recording, query.policy))
             .map_err(|_| Stop::Postponed)?;
         let is_suspect = self.record.failures.lost().len() >= DEATHS_TO_QUARANTINE;
@@ -288,6 +301,7 @@ impl Site for ClusterSite {
     type Error = Stop;
 
     fn open(&self, id: RecordingId) -> Result<Recording, Stop> {
+        let id = self.length_for(id);
         self.block_on(async {
             let failure = match self.engine.open(id).await {
                 Ok(recording) => return Ok(self.interest.limit(recording)),
@@ -324,7 +338,10 @@ impl Site for ClusterSite {
 
     fn may_have_expired_sources(&self, id: RecordingId, query: &Query) -> Result<bool, Stop> {
         self.block_on(async {
-            Ok(self.engine.may_have_expired_sources(id, query, self.source).await?)
+            Ok(self
+                .engine
+                .may_have_expired_sources(self.length_for(id), query, self.source)
+                .await?)
         })
     }
 

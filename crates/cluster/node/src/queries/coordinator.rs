@@ -82,7 +82,7 @@ impl Queries {
             let worked = Mutex::default();
             Coordinator { queries, attempt, ownership, part_store, record, suspect_slot, worked }
         };
-        let task = match record.job.clone() {
+        let task = match record.job_to_compute() {
             Job::Link(link) => coordinator(Arc::new(Attempt::of_link())).link(link, run).boxed(),
             Job::Query(question) => {
                 if record.state.is_owed() {
@@ -326,7 +326,8 @@ impl Coordinator {
     async fn find_loss(&self) -> Option<ApiError> {
         match self.ownership.record.job {
             Job::Link(link) => self.queries.find_deletion(link).await,
-            Job::Query(Question { recording, .. }) => {
+            Job::Query(_) => {
+                let recording = self.ownership.record.computed_on();
                 let is_readable = self.queries.parts.catalog.is_readable_for_queries(recording);
                 matches!(is_readable.await, Ok(false)).then(recording_deleted)
             }
@@ -338,9 +339,10 @@ impl Coordinator {
     async fn unless_deleted(&self, error: ApiError) -> ApiError {
         match self.ownership.record.job {
             Job::Link(link) => self.queries.find_deletion(link).await.unwrap_or(error),
-            Job::Query(Question { recording, .. })
+            Job::Query(_)
                 if error.code == ErrorCode::BadRecording
-                    && self.queries.recording_exists(recording).await == Ok(false) =>
+                    && self.queries.recording_exists(self.ownership.record.computed_on()).await
+                        == Ok(false) =>
             {
                 recording_deleted()
             }

@@ -100,9 +100,8 @@ impl LocalQueries {
         question: Question,
     ) -> Result<QueryStatus, ApiError> {
         let key = idempotency_key(self.name, key);
-        let kept_from = question.kept_from(&self.engine).await.map_err(explain)?;
-        self.start(Record { kept_from, ..Record::new(self.name.into(), key, Job::Query(question)) })
-            .await
+        let facts = question.facts(&self.engine).await.map_err(explain)?;
+        self.start(Record::new(self.name.into(), key, Job::Query(question)).about(&facts)).await
     }
 
     /// `None` if there is nothing to link.

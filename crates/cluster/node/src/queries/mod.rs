@@ -20,6 +20,7 @@ mod kept_steps;
 mod key_checks;
 #[cfg(test)]
 pub(crate) mod late_link_tests;
+mod later_lengths;
 mod leases;
 #[cfg(test)]
 mod ledger_tests;

@@ -65,7 +65,7 @@ impl OnDemand {
         (cursor, through): (Cursor, Option<Big>),
         drive: impl FnOnce(Computation) -> F,
     ) -> OnDemand {
-        let question = record.job.question().expect("it is a query").clone();
+        let question = record.job_to_compute().question().expect("it is a query").clone();
         let ending = record.state.ending().expect("the query is done").clone();
         let summary = record.state.told_answer().expect("the query is done").clone();
         let (sender, rows) = mpsc::channel(1);

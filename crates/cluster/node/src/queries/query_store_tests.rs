@@ -188,37 +188,19 @@ async fn the_widest_flow_is_saved_only_with_its_growing_lengths_and_pins_them_un
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stored_answer_pins_its_length_only_if_that_is_fresh() {
-    let (bench, claim) = (Bench::start().await, "0".parse().unwrap());
-    let prefix = contrail_catalog::Catalog::fresh_pin_key(RECORDING, "");
-    let pins = async || bench.etcd.list(&prefix).await.unwrap().len();
-    for (kind, expected) in [("growth", 0), ("fresh", 1), ("asked", 1)] {
-        let key = format!("/contrail/catalog/{kind}/{claim}/{RECORDING}");
-        bench.etcd.txn(Txn::new().and_then([TxnOp::put(&*key, "", None)])).await.unwrap();
-        let job = Job::Query(Question::new(RECORDING, Query::default()));
-        let record = Record::new("ann".into(), idempotency_key("ann", kind.as_bytes()), job);
-        let ownership = bench.save(Record { claims: vec![claim], ..record }).await.unwrap();
-        bench.finish(&ownership).await;
-        assert_eq!(pins().await, expected);
-        let query_store = &bench.query_store;
-        query_store.forget(&[query_store.read(ownership.id).await.unwrap()]).await.unwrap();
-        assert_eq!(pins().await, 0);
-        bench.etcd.txn(Txn::new().and_then([TxnOp::delete(key, None)])).await.unwrap();
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_answer_on_demand_pins_its_fresh_length_until_its_query_is_forgotten() {
+async fn only_a_query_without_counts_pins_its_fresh_length_until_it_is_forgotten() {
     let bench = Bench::start().await;
     let prefix = contrail_catalog::Catalog::fresh_pin_key(RECORDING, "");
     let pins = async || bench.etcd.list(&prefix).await.unwrap().len();
-    bench.finish(&bench.create("stored").await.unwrap()).await;
+    let (start, instructions) = Default::default();
+    let counts = Some(contrail_api::LengthCounts { start, instructions, inputs: 0, outputs: 0 });
+    let job = Job::Query(Question::new(RECORDING, Query::default()));
+    let record = Record::new("ann".into(), idempotency_key("ann", b"new"), job);
+    bench.finish(&bench.save(Record { counts, ..record }).await.unwrap()).await;
     assert_eq!(pins().await, 0);
 
-    let (query_store, ownership) = (&bench.query_store, bench.create("large").await.unwrap());
-    let summary = AnswerSummary { rows: 0.into(), bytes: 0.into(), sha256: None, on_demand: true };
-    let record = ownership.record.ended(Outcome::Answered(summary), None).unwrap();
-    query_store.finish(&ownership, &record, None, ownership.revision()).await.unwrap();
+    let (query_store, ownership) = (&bench.query_store, bench.create("old").await.unwrap());
+    bench.finish(&ownership).await;
     assert_eq!(pins().await, 1);
     query_store.forget(&[query_store.read(ownership.id).await.unwrap()]).await.unwrap();
     assert_eq!(pins().await, 0);

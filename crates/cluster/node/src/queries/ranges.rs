@@ -10,6 +10,7 @@ use contrail_query::{Observed, Range};
 
 use super::Queries;
 use super::query_store::QuerySnapshot;
+use super::record::Job;
 use super::sinks::Division;
 use super::work::explain;
 use crate::access::RecordingRight;
@@ -22,13 +23,14 @@ impl Queries {
         id: QueryId,
         right: RecordingRight,
     ) -> Result<Division, ApiError> {
-        let snapshot = self.snapshot(id).await?;
+        let mut snapshot = self.snapshot(id).await?;
+        let has_length = right.is_held() && self.find_length(&mut snapshot.record).await?;
         let (record, state) = (&snapshot.record, &snapshot.record.state);
-        let Some(question) = record.job.question() else { return Ok(Division(None)) };
+        let Job::Query(question) = record.job_to_compute() else { return Ok(Division(None)) };
         let has_recording = async || {
-            Ok::<_, ApiError>(right.is_held() && self.recording_exists(record.recording()).await?)
+            Ok::<_, ApiError>(has_length && self.recording_exists(question.recording).await?)
         };
-        if state.is_on_demand() && !has_recording().await? {
+        if state.is_on_demand() && !has_length {
             return Err(lost("is computed as it is read"));
         }
         if let Some(saved) = self.query_store.division(id).await? {

@@ -28,7 +28,7 @@ impl Queries {
         record: Record,
         range: (Cursor, Option<Big>),
     ) -> OnDemand {
-        let (queries, recording, policy) = (self.clone(), record.recording(), record.policy());
+        let (queries, recording, policy) = (self.clone(), record.computed_on(), record.policy());
         let engine = self.parts.engine.for_user(&reader.user);
         OnDemand::start(engine, record, range, async move |computation| {
             let check_recording = async || match queries.recording_exists(recording).await? {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use contrail_api::{
-    ApiError, ErrorCode, JobKind, KeptFrom, Progress, QueryFilter, QueryState, QueryStatus, Spec,
-    Token, is_same_user,
+    ApiError, ErrorCode, JobKind, KeptFrom, LengthCounts, Progress, QueryFilter, QueryState,
+    QueryStatus, Spec, Token, is_same_user,
 };
 use contrail_catalog::UploadId;
 use contrail_engine::{Engine, Failure, QueryId, Source};
 use contrail_peers::Member;
 use contrail_query::{Policy, Query, Selector};
-use contrail_recording::RecordingId;
+use contrail_recording::{Facts, RecordingId};
 use serde::{Deserialize, Serialize};
 
 use super::across::SavedAcross;
@@ -39,6 +39,10 @@ pub(super) struct Record {
     pub(super) granted_by: Option<UploadId>,
     /// Its recording's, which may expire before the query does.
     pub(super) kept_from: Option<KeptFrom>,
+    /// Its recording's too. Queries that were saved up to 0.3.0 have none, and nor has a link.
+    pub(super) counts: Option<LengthCounts>,
+    /// The [later length](super::later_lengths) on which this node computes it. That is not saved.
+    pub(super) stand_in: Option<RecordingId>,
     pub(super) share: Share,
     /// Times are only ever shown. No decision depends on a wall clock.
     pub(super) submitted_unix_milliseconds: u64,
@@ -95,6 +99,8 @@ impl Record {
             claims: Vec::new(),
             granted_by: None,
             kept_from: None,
+            counts: None,
+            stand_in: None,
             share: Share::default(),
             submitted_unix_milliseconds: unix_milliseconds(),
             coordinator: String::new(),
@@ -117,6 +123,28 @@ impl Record {
             Job::Query(question) => question.recording,
             Job::Link(link) => link.recording,
         }
+    }
+
+    /// The recording that the engine reads for it.
+    pub(super) fn computed_on(&self) -> RecordingId {
+        self.stand_in.unwrap_or(self.recording())
+    }
+
+    /// What the engine is given. It differs from `job` only if a later length stands in.
+    pub(super) fn job_to_compute(&self) -> Job {
+        match (&self.job, self.stand_in.zip(self.counts)) {
+            (Job::Query(asked), Some((recording, counts))) => Job::Query(Question {
+                recording,
+                query: counts.clip(&asked.query),
+                ..asked.clone()
+            }),
+            (job, _) => job.clone(),
+        }
+    }
+
+    /// With what it must remember of its recording, which has these `facts`.
+    pub(super) fn about(self, facts: &Facts) -> Record {
+        Record { kept_from: KeptFrom::of(facts.start), counts: Some(facts.into()), ..self }
     }
 
     pub(super) fn policy(&self) -> Policy {
@@ -267,8 +295,8 @@ impl Question {
         if self.cold { Source::Replay } else { Source::GraphIfLinked }
     }
 
-    pub(super) async fn kept_from(&self, engine: &Engine) -> Result<Option<KeptFrom>, Failure> {
-        Ok(KeptFrom::of(engine.open(self.recording).await?.start()))
+    pub(super) async fn facts(&self, engine: &Engine) -> Result<Facts, Failure> {
+        Ok(engine.open(self.recording).await?.facts().clone())
     }
 
     /// On the account of the engine's user.

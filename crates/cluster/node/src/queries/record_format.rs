@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use contrail_api::{AnswerSummary, ApiError, KeptFrom, Progress};
+use contrail_api::{AnswerSummary, ApiError, KeptFrom, LengthCounts, Progress};
 use contrail_catalog::UploadId;
 use contrail_query::Query;
 use contrail_recording::RecordingId;
@@ -31,6 +31,8 @@ pub(super) struct StoredRecord {
     granted_by: Option<UploadId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     kept_from: Option<KeptFrom>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    counts: Option<LengthCounts>,
     #[serde(with = "contrail_query::json")]
     query: Query,
     #[serde(default)]
@@ -102,6 +104,8 @@ impl From<StoredRecord> for Record {
             claims: stored.claims,
             granted_by: stored.granted_by,
             kept_from: stored.kept_from,
+            counts: stored.counts,
+            stand_in: None,
             share: stored.share,
             submitted_unix_milliseconds: stored.submitted_unix_milliseconds,
             coordinator: stored.coordinator,
@@ -140,6 +144,7 @@ impl From<Record> for StoredRecord {
             claims: record.claims,
             granted_by: record.granted_by,
             kept_from: record.kept_from,
+            counts: record.counts,
             share: record.share,
             submitted_unix_milliseconds: record.submitted_unix_milliseconds,
             coordinator: record.coordinator,

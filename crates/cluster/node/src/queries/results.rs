@@ -261,7 +261,9 @@ impl Results {
                 return Err(lost("is not in the store"));
             }
             let range = (self.cursor.clone(), self.through);
-            let (reader, record) = (self.reader.clone(), snapshot.record.clone());
+            let (reader, mut record) = (self.reader.clone(), snapshot.record.clone());
+            // Without any, the read says so.
+            self.queries.find_length(&mut record).await?;
             let rows = self.queries.read_on_demand(reader, record, range);
             return Ok(Some(Source::OnDemand(rows)));
         }
@@ -304,11 +306,11 @@ impl Results {
         Ok(())
     }
 
-    async fn adopt(&self, snapshot: QuerySnapshot) -> Result<(), ApiError> {
-        let record = &snapshot.record;
+    async fn adopt(&self, mut snapshot: QuerySnapshot) -> Result<(), ApiError> {
+        let record = &mut snapshot.record;
         let may_run = record.state.needs_coordinator()
             || record.state.is_owed()
-            || self.right.is_held() && self.queries.recording_exists(record.recording()).await?;
+            || self.right.is_held() && self.queries.find_length(record).await?;
         if !may_run {
             let reason =
                 "the stored answer is lost, and its recording has been deleted, or has expired";

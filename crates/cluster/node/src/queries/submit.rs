@@ -125,8 +125,8 @@ impl Queries {
         self.recall_workers(question.recording, question.query.policy).await?;
         let mut plan = self.plan(record, question).await?;
         let engine = self.parts.engine.for_user(&record.user);
-        let kept_from = self.call_engine(record, question.kept_from(&engine)).await?;
-        let record = &Record { kept_from, ..record.clone() };
+        let facts = self.call_engine(record, question.facts(&engine)).await?;
+        let record = &record.clone().about(&facts);
         let (run, seen) = if plan.is_lookup() && self.may_be_quick(record) {
             let mut run = plan.start(id);
             if self.call_engine(record, is_answered_quickly(&mut run)).await? {

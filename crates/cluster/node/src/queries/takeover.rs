@@ -33,6 +33,10 @@ impl Queries {
         // An etcd that has gone back shows jobs as running that have ended since.
         self.check_etcd().await?;
         self.load_scope(id, &mut record).await?;
+        if record.state.is_repairing() {
+            // Without any, the takeover or its attempt fails.
+            self.find_length(&mut record).await?;
+        }
         if snapshot.owner.as_ref().is_some_and(|owner| !roster.is_dead(owner.peer.id)) {
             record.failures.add_distrusted();
         }
@@ -45,7 +49,7 @@ impl Queries {
         }
         let has_failed_here =
             saved.failures.prefers_another_node() && saved.coordinator == roster.me().view.name;
-        if !self.find_workers(saved.recording(), saved.policy()).await? || has_failed_here {
+        if !self.find_workers(record.computed_on(), record.policy()).await? || has_failed_here {
             // Any other node that wants the query gets there first, and may do better.
             sleep(PAUSE_MIN).await;
         }

@@ -84,7 +84,7 @@ impl<'a> Work<'a> {
     /// For a job that was admitted before, and so is never refused.
     pub(super) async fn resume(&self) -> Result<Run, Failure> {
         let Work { engine, id, record } = self;
-        match record.job {
+        match record.job_to_compute() {
             Job::Query(ref question) => self.resume_as(question, question.query.clone()).await,
             Job::Link(Link { recording, policy }) => {
                 engine.resume_link(*id, recording, policy, record.share.is_unasked).await

@@ -67,12 +67,13 @@ impl Connection {
 }
 
 impl Recording {
-    /// As its first `notices_max` notices show them, and its last few.
-    pub fn own_addresses(&self, notices_max: usize) -> Result<OwnAddresses, Error> {
-        let notices_from = |first| {
-            on_channel(self, Side::Inputs, CONTROL_CHANNEL, Range { first, last: u64::MAX })
-        };
-        let last = notices_from(self.facts().inputs.saturating_sub(LAST_INPUTS));
+    /// As the first `notices_max` notices among its first `inputs` show them, and the last few of those.
+    pub fn own_addresses(&self, inputs: u64, notices_max: usize) -> Result<OwnAddresses, Error> {
+        let inputs = inputs.min(self.facts().inputs);
+        let Some(last) = inputs.checked_sub(1) else { return Ok(OwnAddresses::default()) };
+        let notices_from =
+            |first| on_channel(self, Side::Inputs, CONTROL_CHANNEL, Range { first, last });
+        let last = notices_from(inputs.saturating_sub(LAST_INPUTS));
         let (mut own, mut bytes) = (OwnAddresses::default(), self.event_bytes(Side::Inputs));
         for event in notices_from(0).take(notices_max).chain(last) {
             let announced = announced_in(Side::Inputs, event?, &mut bytes)?;

@@ -360,7 +360,7 @@ impl QueryStore {
         let mut changes = Vec::new();
         if !snapshot.record.state.needs_coordinator() {
             if !record.state.is_owed() {
-                conditions.push(contrail_catalog::exists(record.recording()));
+                conditions.push(contrail_catalog::exists(record.computed_on()));
             }
             changes = start(snapshot.id, record);
         }
@@ -590,7 +590,6 @@ pub(super) fn create_done(
         TxnOp::put(key(ended_prefix(record), id), record.user.as_str(), None),
     ];
     changes.extend(stored.into_iter().flat_map(|stored| put_answer(id, record, stored)));
-    changes.extend(pins::pin_for_answer(id, record));
     let txn = Txn::new().when(conditions).and_then(changes);
     Change { txn, contested_key: idempotency_key.into(), bytes }
 }
@@ -627,7 +626,7 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
         }
         Job::Query(_) => {
             changes.extend(debts::settle(id, record));
-            changes.extend(pins::pin_for_answer(id, record));
+            changes.extend(pins::pin_if_without_counts(id, record));
             if record.state.needs_no_parts() {
                 changes.push(TxnOp::put(key(LEFTOVERS, id), "", None));
                 changes.push(TxnOp::delete(key(&answer_sizes_prefix(&record.user), id), None));

@@ -85,14 +85,11 @@ pub(super) fn unpin(id: QueryId, pinned: &[RecordingId]) -> Vec<TxnOp> {
     changes
 }
 
-/// For a query that ends. An answer on demand is lost with its recording, and a stored one can no longer be
-/// repaired. So a fresh length stays until the query expires.
-pub(super) fn pin_for_answer(id: QueryId, record: &Record) -> Option<TxnOp> {
-    if record.state.told_answer()?.on_demand {
-        return Some(TxnOp::put(Catalog::fresh_pin_key(record.recording(), id), "", None));
-    }
-    let claim = record.granted_by.or(record.claims.first().copied())?;
-    Some(Catalog::pin_for_repair(claim, record.recording(), id))
+/// For a query that ends. One that was saved up to 0.3.0 lacks the counts with which a later length could stand
+/// in for its own. So a fresh length stays until that query expires.
+pub(super) fn pin_if_without_counts(id: QueryId, record: &Record) -> Option<TxnOp> {
+    let needs_length = record.counts.is_none() && record.state.told_answer().is_some();
+    needs_length.then(|| TxnOp::put(Catalog::fresh_pin_key(record.recording(), id), "", None))
 }
 
 pub(super) fn pinned_by(record: &Record) -> Vec<RecordingId> {
