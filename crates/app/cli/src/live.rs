@@ -32,6 +32,12 @@ pub(crate) struct Live {
     /// Let the guest read this file or folder, under the same path; may be repeated
     #[arg(long = "file", value_name = "PATH")]
     files: Vec<PathBuf>,
+    /// Let the guest make and change files here, and discard them when the run ends; may be repeated
+    ///
+    /// PATH is a file or a folder. Everywhere else but in /tmp, the guest's disk is read-only. The
+    /// host's files never change.
+    #[arg(long, value_name = "PATH")]
+    scratch: Vec<PathBuf>,
     /// Let the guest dial this address, such as db.example.com:6379; may be repeated
     #[arg(long, value_name = "ADDRESS")]
     connect: Vec<String>,
@@ -46,9 +52,9 @@ pub(crate) struct Live {
 impl Live {
     /// Whether the run is live, and so has no traffic file.
     pub(crate) fn is_wanted(&self) -> bool {
-        let Live { listen, stdio, files, connect, environment, arguments } = self;
-        *stdio
-            || listen.len() + files.len() + connect.len() + environment.len() + arguments.len() > 0
+        let Live { listen, stdio, files, scratch, connect, environment, arguments } = self;
+        let paths = files.len() + scratch.len();
+        *stdio || listen.len() + paths + connect.len() + environment.len() + arguments.len() > 0
     }
 
     pub(crate) fn progress_bar(&self) -> ProgressBar {
@@ -95,7 +101,7 @@ impl Live {
                 .cloned()
                 .map(variable)
                 .collect::<Result<_, _>>()?,
-            files: HostFiles::list(&self.files)?,
+            files: HostFiles::list(&self.files, &self.scratch)?,
             destinations,
         })
     }

@@ -16,6 +16,7 @@ pub(crate) enum Version {
     One,
     Two,
     Three,
+    Four,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -44,6 +45,10 @@ pub(crate) enum Request<'a> {
     Resume(Channel),
     /// The guest wants the contents of a file.
     Read(Channel),
+    /// The guest is about to write to the file with this path.
+    Write(&'a str),
+    /// The guest's kernel has refused its program a change to this path.
+    ReadOnly(&'a str),
     Unsupported(&'a str),
 }
 
@@ -121,6 +126,7 @@ impl Request<'_> {
             "start" if rest == "1" => Request::Start(Version::One),
             "start" if rest == "2" => Request::Start(Version::Two),
             "start" if rest == "3" => Request::Start(Version::Three),
+            "start" if rest == "4" => Request::Start(Version::Four),
             "wait" => Request::Wait(Duration::from_nanos(rest.parse().ok()?)),
             "alarm" => Request::Alarm(Time(rest.parse().ok()?)),
             "listen" => Request::Listen(rest.parse().ok()?),
@@ -144,6 +150,8 @@ impl Request<'_> {
             "pause" => Request::Pause(channel()?),
             "resume" => Request::Resume(channel()?),
             "read" => Request::Read(channel()?),
+            "write" => Request::Write(rest.split_once(' ')?.1),
+            "read-only" => Request::ReadOnly(rest),
             "unsupported" => Request::Unsupported(rest),
             _ => return None,
         })

@@ -1,4 +1,4 @@
-//! The host's files that a guest may read.
+//! The host's files that a guest may read, and the paths at which it may change its own copies.
 //!
 //! They are listed before the guest starts, and it asks for one by its channel. So no path that a
 //! guest makes up ever reaches the host, and nothing here can write.
@@ -16,7 +16,7 @@ use contrail_recording::{FIRST_FILE_CHANNEL, LONGEST_FILE_BY_LINES};
 use rustix::fs::{Mode, OFlags};
 use walkdir::WalkDir;
 
-use crate::{control::Notice, inbox::Inbox};
+use crate::{control::Notice, inbox::Inbox, scratch::Scratch};
 
 const MOST_ENTRIES: usize = 50_000;
 /// A guest holds the whole of each file that it opens in its memory.
@@ -32,6 +32,7 @@ pub struct HostFiles {
     files: Vec<HostFile>,
     /// Those that the guest has asked for, and does not have yet.
     transfers: VecDeque<Transfer>,
+    pub(crate) scratch: Scratch,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,11 +60,15 @@ struct Transfer {
 
 impl HostFiles {
     /// A folder gives all that is in it, but for special files and links that lead out of `paths`.
-    pub fn list(paths: &[PathBuf]) -> Result<HostFiles, FileError> {
+    ///
+    /// The guest may make and change files at and below the `scratch` paths, which need not exist.
+    pub fn list(paths: &[PathBuf], scratch: &[PathBuf]) -> Result<HostFiles, FileError> {
         let failed = |path: &Path, problem| FileError { path: path.into(), problem };
         let mut listed = HostFiles::default();
         for path in paths {
             listed.roots.push(fs::canonicalize(path).map_err(|error| failed(path, error))?);
+        }
+        if !paths.is_empty() || scratch.iter().any(|path| path.is_relative()) {
             let folder = std::env::current_dir().and_then(|folder| name_of(&folder));
             listed.working_folder = Some(folder.map_err(|error| failed(Path::new("."), error))?);
         }
@@ -97,6 +102,22 @@ impl HostFiles {
             }
         }
         listed.files = files.into_values().collect();
+
+        for path in scratch {
+            let name = name_of(path).map_err(|error| failed(path, error))?;
+            let is_folder = match fs::metadata(path) {
+                Ok(metadata) => metadata.is_dir(),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => name.ends_with('/'),
+                Err(error) => return Err(failed(path, error)),
+            };
+            if is_folder {
+                listed.folders.insert(name.clone());
+            }
+            listed.scratch.declared.push(name);
+        }
+        let file_paths = listed.files.iter().map(|file| &file.path);
+        let folder_paths = listed.folders.iter().chain(&listed.working_folder);
+        file_paths.chain(folder_paths).for_each(|path| listed.scratch.note_host_path(path));
         Ok(listed)
     }
 
@@ -110,7 +131,9 @@ impl HostFiles {
             format!("file {channel} {} {} {}", file.size, file.modified_unix_seconds, file.path)
         });
         let folders = self.folders.iter().map(|folder| format!("folder {folder}"));
-        self.working_folder.iter().map(|folder| format!("cwd {folder}")).chain(folders).chain(files)
+        let scratch = self.scratch.declared.iter().map(|path| format!("scratch {path}"));
+        let working_folder = self.working_folder.iter().map(|folder| format!("cwd {folder}"));
+        working_folder.chain(folders).chain(files).chain(scratch)
     }
 
     /// Each file is sent at most once.

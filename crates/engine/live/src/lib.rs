@@ -17,6 +17,7 @@ mod files;
 mod inbox;
 mod network;
 mod ports;
+mod scratch;
 mod standard_input;
 mod standard_output;
 mod surroundings;
@@ -73,6 +74,9 @@ pub struct Bridge {
     /// A guest that gets no [`Notice::Stop`] takes the end of its traffic for a clean end of every
     /// input. This is set if that may have cut a message. What it makes of that must reach nobody.
     is_misled: bool,
+    /// The path of the first file that a guest of an older kit has written outside its scratch paths.
+    /// That ends the run, and nothing that the guest sends from then on reaches anybody.
+    lost_write: Arc<OnceLock<String>>,
 }
 
 /// How much the guest has been told of the stop.
@@ -101,6 +105,8 @@ const LAST_LINGER: Duration = Duration::from_secs(60);
 const PRIVILEGED_PORTS: std::ops::Range<u16> = 1..1024;
 const LAST_OUTPUT_BYTES: usize = 400;
 const MOST_WARNINGS: usize = 64;
+/// Linux's `PATH_MAX`, less the terminator.
+const LONGEST_PATH: usize = 4095;
 
 impl Bridge {
     /// The traffic ends when `stop` is cancelled, or when nothing more can arrive. `warn` hears once
@@ -130,12 +136,18 @@ impl Bridge {
             exit_timer: None,
             phase: Phase::Serving,
             is_misled: false,
+            lost_write: Arc::default(),
         })
     }
 
     /// Will hold the error, if what the guest prints is lost though its reader has not left.
     pub fn output_failure(&self) -> Arc<OnceLock<io::Error>> {
         self.standard_output.failure.clone()
+    }
+
+    /// Will hold a file's path, if the run is ended because the guest took a write to it for saved.
+    pub fn lost_write(&self) -> Arc<OnceLock<String>> {
+        self.lost_write.clone()
     }
 
     fn guest_clock(&mut self) -> Time {
@@ -200,7 +212,7 @@ impl Bridge {
         if self.alarm.take_if(|alarm| *alarm <= now).is_some() {
             self.inbox.notify(Notice::Alarm);
         }
-        if self.inbox.version == Version::Three
+        if self.inbox.version >= Version::Three
             && let Some(lead) = self.clock.take_step()
         {
             self.inbox.notify_first(Notice::Clock(lead));
@@ -216,7 +228,7 @@ impl Bridge {
             return;
         };
         match (self.phase, self.inbox.version) {
-            (Phase::Serving, Version::Three) => {
+            (Phase::Serving, Version::Three | Version::Four) => {
                 self.inbox.notify(Notice::Stop);
                 self.phase = Phase::Stopping;
             }
@@ -267,7 +279,7 @@ impl Bridge {
             self.network.abort(unread);
         }
         // Such a guest closes its connections when it exits, so it has crashed if any is open.
-        if self.inbox.version == Version::Three {
+        if self.inbox.version >= Version::Three {
             self.network.abort_unanswered();
         }
         self.network.close_all();
@@ -321,6 +333,12 @@ impl Bridge {
                 self.standard_output.close(channel);
             }
             Request::Abort(channel) => self.network.abort(channel),
+            // A clean end may be how this guest confirms.
+            Request::Close(channel) | Request::Shutdown(channel)
+                if self.lost_write.get().is_some() =>
+            {
+                self.network.abort(channel);
+            }
             // As on Linux, a peer learns by a reset that not all of its bytes were read.
             Request::Close(channel) if self.inbox.has_bytes_of(channel) => {
                 self.network.abort(channel);
@@ -330,15 +348,36 @@ impl Bridge {
             Request::Pause(channel) => self.set_paused(channel, true),
             Request::Resume(channel) => self.set_paused(channel, false),
             Request::Read(channel) => self.surroundings.files.request(channel),
+            Request::Write(path) => self.check_write(path),
+            Request::ReadOnly(path) => self.warn_once(format!(
+                "the guest may not change {}, since the change would be lost when the run ends. \
+                 If it may be lost, give --scratch with that path or its folder",
+                printable(path, LONGEST_PATH)
+            )),
             Request::Unsupported(name) => {
-                let name = String::from_iter(name.escape_debug().take(80));
+                let name = printable(name, 80);
                 self.warn_once(format!("the guest tried {name}, which the kit does not support"));
             }
         }
     }
 
+    /// The kernel of an older kit lets every write succeed, so the program is about to confirm it.
+    fn check_write(&mut self, path: &str) {
+        if self.inbox.version < Version::Four && !self.surroundings.files.scratch.covers(path) {
+            _ = self.lost_write.set(printable(path, LONGEST_PATH));
+            self.stop.cancel();
+        }
+    }
+
     fn start(&mut self, version: Version) {
         self.inbox.version = version;
+        if (Version::Two..Version::Four).contains(&version) && !self.surroundings.files.is_empty() {
+            self.warn_once(
+                "the guest was built with an older kit, so it can delete, rename or truncate its \
+                 files in vain. Rebuild it with this release's guests/kit/cc"
+                    .into(),
+            );
+        }
         if version >= Version::Two {
             self.surroundings.send_setup(&mut self.inbox);
         }
@@ -370,6 +409,11 @@ impl Bridge {
     }
 }
 
+/// A guest's text, made safe for a terminal.
+fn printable(text: &str, most_characters: usize) -> String {
+    text.escape_debug().take(most_characters).collect()
+}
+
 impl Traffic for Bridge {
     fn receive(&mut self, _cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
         self.fill(None);
@@ -398,6 +442,7 @@ impl Traffic for Bridge {
                 let text = String::from_utf8_lossy(bytes);
                 text.lines().filter_map(Request::parse).for_each(|request| self.obey(request));
             }
+            _ if self.lost_write.get().is_some() => self.network.abort(channel),
             // The bytes are recorded whether or not anyone is left to read them.
             STANDARD_OUTPUT | STANDARD_ERROR if self.surroundings.stdio => {
                 self.standard_output.send(channel, bytes, &mut self.inbox);
@@ -422,7 +467,7 @@ impl Traffic for Bridge {
     /// Only a guest that hears of the wall clock's steps can make the time of day from the steady
     /// clock. Any other's clock must still not go back.
     fn steady_time(&mut self) -> Option<Time> {
-        (self.inbox.version == Version::Three).then(|| self.clock.steady()).or(self.clock.peak())
+        (self.inbox.version >= Version::Three).then(|| self.clock.steady()).or(self.clock.peak())
     }
 
     fn set_clock_back(&mut self) -> bool {

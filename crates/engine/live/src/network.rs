@@ -281,7 +281,7 @@ impl Network {
         }
         for index in 0..self.listeners.len() {
             let guest_port = match inbox.version {
-                Version::Two | Version::Three => self.ports.guest_port(index),
+                Version::Two | Version::Three | Version::Four => self.ports.guest_port(index),
                 Version::None | Version::One => Some(0),
             };
             let is_drained = guest_port.is_some_and(|guest_port| {
@@ -309,7 +309,7 @@ impl Network {
 
     fn check_room(&self, version: Version) -> io::Result<()> {
         let limit = match version {
-            Version::Two | Version::Three => MOST_CONNECTIONS_OF_A_SERVICE,
+            Version::Two | Version::Three | Version::Four => MOST_CONNECTIONS_OF_A_SERVICE,
             Version::None | Version::One => MOST_CONNECTIONS,
         };
         let has_room = self.connections.len() < limit.min(self.most_descriptors)
@@ -363,7 +363,7 @@ impl Network {
         }
         acknowledge(channel, connection, inbox);
         // Without the notice `broken`, a guest learns of a failure only after the last input.
-        connection.is_paused &= connection.failure.is_none() || inbox.version == Version::Three;
+        connection.is_paused &= connection.failure.is_none() || inbox.version >= Version::Three;
         self.pass_input_on(channel, inbox);
         self.report_failure(channel, inbox);
     }

@@ -39,7 +39,7 @@ static void open_standard_streams(void) {
 }
 
 static void make_standard_files(void) {
-    tree_add("/tmp", NODE_FOLDER);
+    tree_add("/tmp", NODE_FOLDER)->is_scratch = true;
     tree_add("/dev/null", NODE_NULL);
     tree_add("/dev/zero", NODE_ZERO);
     tree_add("/dev/random", NODE_RANDOM);

@@ -1,6 +1,6 @@
 /* A file system in the guest's memory. It begins with the files that the recorder was given, each
  * of which is fetched when it is first opened. What the program writes stays here, and is also an
- * output. */
+ * output. scratch.c decides where it may write. */
 #pragma once
 
 #include "memory.h"
@@ -29,6 +29,8 @@ struct node {
     /* `serial` counts up whenever any node gets a name. */
     uint32_t inode, serial;
     unsigned permissions;
+    /* Whether the program may change it, and make entries in it if it is a folder. */
+    bool is_scratch;
     int64_t modified;
     struct buffer contents;
     /* 0 until it is first written to. */
@@ -46,7 +48,7 @@ struct node {
 /* Where a path leads. */
 struct location {
     struct node *folder;
-    /* The path's last part. It has no terminator. */
+    /* The path's last part. Its terminator is that of the whole path. */
     const char *name;
     size_t name_length;
     /* NULL if the folder has nothing of that name. */
@@ -58,6 +60,9 @@ long tree_locate(int base, const char *path, struct location *location);
 /* The guest cannot see which folders the host has, so those that a new file needs are made for it.
  */
 long tree_locate_for_creation(int base, const char *path, struct location *location);
+/* The same before the program starts. It makes read-only folders, and makes them anywhere. */
+long tree_locate_for_setup(const char *path, struct location *location);
+bool location_is_named(const struct location *location, const char *name);
 long tree_find(int base, const char *path, struct node **node);
 struct node *tree_create(const struct location *location, enum node_kind kind);
 /* Finds or makes a node, before the program starts. */
@@ -73,6 +78,13 @@ void node_release(struct node *node);
 long node_read(struct node *node, void *bytes, size_t capacity, int64_t offset);
 long node_write(struct node *node, const void *bytes, size_t length, int64_t offset);
 long node_resize(struct node *node, int64_t size);
+
+/* scratch.c */
+/* Declares a path as scratch, with all that is below it. */
+void scratch_add(const char *path);
+/* These give -EROFS, and name the path to the recorder, unless the program may do that. */
+long scratch_check_change(const struct node *node);
+long scratch_check_creation(const struct location *location);
 
 /* host_files.c */
 void host_file_add(const char *path, uint32_t channel, uint32_t size, int64_t modified);

@@ -1,6 +1,7 @@
 /* mmap and its relatives. The machine has no protection, and a mapping of a file is a copy. */
 #include <sys/mman.h>
 
+#include "descriptors.h"
 #include "files.h"
 #include "memory.h"
 
@@ -36,8 +37,10 @@ SYSCALL(mmap2, char *pages, size_t length, int protection, int flags, int fd, ui
     if (is_file) {
         long error = node_of_descriptor(fd, &node);
         if (error) return error == -EBADF ? error : -ENODEV;
-        if (node->kind == NODE_REGULAR && flags & MAP_SHARED && protection & PROT_WRITE)
+        if (node->kind == NODE_REGULAR && flags & MAP_SHARED && protection & PROT_WRITE) {
+            if ((file_of(fd)->flags & O_ACCMODE) != O_RDWR) return -EACCES;
             return unsupported("mmap of a file, shared and writable", ENODEV);
+        }
     }
     if (flags & MAP_FIXED_NOREPLACE && !pages_are_free(pages, size)) return -EEXIST;
     if (is_fixed ? !pages_claim(pages, size) : !(pages = pages_allocate(size))) return -ENOMEM;

@@ -91,9 +91,14 @@ SYSCALL(openat, int base, const char *path, int flags, unsigned permissions) {
     struct node *node = location.node;
     if (!node && !(flags & O_CREAT)) return -ENOENT;
     if (node && flags & O_CREAT && flags & O_EXCL) return -EEXIST;
-    if (!node) node = node_create(&location, NODE_REGULAR, permissions);
+    if (!node) {
+        TRY(scratch_check_creation(&location));
+        node = node_create(&location, NODE_REGULAR, permissions);
+    }
     if (node->kind == NODE_FOLDER && flags & (O_WRONLY | O_RDWR)) return -EISDIR;
     if (node->kind != NODE_FOLDER && flags & O_DIRECTORY) return -ENOTDIR;
+    if (node->kind == NODE_REGULAR && flags & (O_WRONLY | O_RDWR | O_TRUNC))
+        TRY(scratch_check_change(node));
     return open_node(node, flags);
 }
 

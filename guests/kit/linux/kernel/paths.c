@@ -1,5 +1,6 @@
-/* The calls that look at names, and change them. The one user may do anything to any file. */
+/* The calls that look at names, and change them. No permission is ever checked. */
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "clock.h"
 #include "files.h"
@@ -18,6 +19,7 @@ struct node *node_create(const struct location *location, enum node_kind kind,
                          unsigned permissions) {
     struct node *node = tree_create(location, kind);
     node->permissions = permissions & PERMISSION_BITS & ~creation_mask;
+    node->is_scratch = true;
     node->modified = clock_wall();
     return node;
 }
@@ -55,17 +57,19 @@ SYSCALL(statx, int base, const char *path, int flags, UNUSED unsigned wanted,
     return 0;
 }
 
-SYSCALL(faccessat, int base, const char *path) {
+SYSCALL(faccessat, int base, const char *path, int access) {
     struct node *node;
-    return tree_find(base, path, &node);
+    TRY(tree_find(base, path, &node));
+    bool is_device = node->kind != NODE_REGULAR && node->kind != NODE_FOLDER;
+    return access & W_OK && !is_device ? scratch_check_change(node) : 0;
 }
 
-SYSCALL(faccessat2, int base, const char *path) {
-    return __kit_call_faccessat(base, path);
+SYSCALL(faccessat2, int base, const char *path, int access) {
+    return __kit_call_faccessat(base, path, access);
 }
 
 SYSCALL(readlinkat, int base, const char *path) {
-    TRY(__kit_call_faccessat(base, path));
+    TRY(__kit_call_faccessat(base, path, F_OK));
     return -EINVAL;
 }
 
@@ -73,11 +77,13 @@ SYSCALL(mkdirat, int base, const char *path, unsigned permissions) {
     struct location location;
     TRY(tree_locate_for_creation(base, path, &location));
     if (location.node) return -EEXIST;
+    TRY(scratch_check_creation(&location));
     node_create(&location, NODE_FOLDER, permissions);
     return 0;
 }
 
 static long delete_node(struct node *node, bool should_be_folder) {
+    TRY(scratch_check_change(node));
     if ((node->kind == NODE_FOLDER) != should_be_folder)
         return should_be_folder ? -ENOTDIR : -EISDIR;
     if (node->first_child) return -ENOTEMPTY;
@@ -99,6 +105,8 @@ SYSCALL(renameat2, int old_base, const char *old_path, int new_base, const char 
     if (flags) return unsupported("renameat2 with flags", EINVAL);
     TRY(tree_find(old_base, old_path, &node));
     TRY(tree_locate(new_base, new_path, &to));
+    TRY(scratch_check_change(node));
+    if (!to.node) TRY(scratch_check_creation(&to));
     if (to.node == node) return 0;
     for (struct node *above = to.folder;; above = above->parent) {
         if (above == node) return -EINVAL;
@@ -110,8 +118,9 @@ SYSCALL(renameat2, int old_base, const char *old_path, int new_base, const char 
 }
 
 /* With no path, `base` itself is meant. */
-static long node_at(int base, const char *path, struct node **node) {
-    return path ? tree_find(base, path, node) : node_of_descriptor(base, node);
+static long node_to_change(int base, const char *path, struct node **node) {
+    TRY(path ? tree_find(base, path, node) : node_of_descriptor(base, node));
+    return scratch_check_change(*node);
 }
 
 SYSCALL(chdir, const char *path) {
@@ -128,7 +137,7 @@ SYSCALL(fchdir, int fd) {
 
 SYSCALL(truncate64, const char *path, int64_t size) {
     struct node *node;
-    TRY(tree_find(AT_FDCWD, path, &node));
+    TRY(node_to_change(AT_FDCWD, path, &node));
     node->references++;
     long result = host_file_fetch(node);
     if (result == 0) result = node_resize(node, size);
@@ -138,7 +147,7 @@ SYSCALL(truncate64, const char *path, int64_t size) {
 
 SYSCALL(fchmodat, int base, const char *path, unsigned permissions) {
     struct node *node;
-    TRY(node_at(base, path, &node));
+    TRY(node_to_change(base, path, &node));
     node->permissions = permissions & PERMISSION_BITS;
     return 0;
 }
@@ -150,7 +159,7 @@ SYSCALL(fchmod, int fd, unsigned permissions) {
 SYSCALL(fchownat, int base, const char *path, int user, int group) {
     enum { UNCHANGED = -1 };
     struct node *node;
-    TRY(node_at(base, path, &node));
+    TRY(node_to_change(base, path, &node));
     bool is_own =
         (user == USER_ID || user == UNCHANGED) && (group == USER_ID || group == UNCHANGED);
     return is_own ? 0 : unsupported("chown to another user", EPERM);
@@ -162,7 +171,7 @@ SYSCALL(fchown, int fd, int user, int group) {
 
 SYSCALL(utimensat_time64, int base, const char *path, const struct timespec times[2]) {
     struct node *node;
-    TRY(node_at(base, path, &node));
+    TRY(node_to_change(base, path, &node));
     if (!times || times[1].tv_nsec == UTIME_NOW) node->modified = clock_wall();
     else if (times[1].tv_nsec != UTIME_OMIT) node->modified = nanoseconds_of(&times[1]);
     return 0;

@@ -28,7 +28,7 @@ static int64_t alarm_time = NEVER;
 static bool is_caught_up;
 
 void traffic_request(const char *format, ...) {
-    static char line[PATH_MAX + 64];
+    static char line[2 * PATH_MAX + 64];
     va_list arguments;
     va_start(arguments, format);
     size_t length = vsnprintf(line, sizeof line, format, arguments);
@@ -75,6 +75,8 @@ static void obey_setup(const char *verb, char *rest) {
         uint32_t channel = next_untainted(&rest), size = next_untainted(&rest);
         int64_t modified = next_untainted(&rest) * SECOND;
         host_file_add(rest, channel, size, modified);
+    } else if (strcmp(verb, "scratch") == 0) {
+        scratch_add(rest);
     } else if (strcmp(verb, "run") == 0) {
         is_in_setup = false;
     }
@@ -162,7 +164,7 @@ static void receive(bool is_waiting) {
 }
 
 void traffic_start(void) {
-    static const char greeting[] = "start 3\nstart 2\n", setup[] = "setup\n";
+    static const char greeting[] = "start 4\nstart 3\nstart 2\n", setup[] = "setup\n";
     contrail_send(greeting, strlen(greeting), CONTROL_CHANNEL);
     held = machine_recv(message, MESSAGE_BYTES);
     is_holding = true;

@@ -12,20 +12,23 @@ static struct node root = {.kind = NODE_FOLDER,
 static struct node *working_folder = &root;
 static uint32_t last_serial = 1;
 
-static bool is_named(const struct location *location, const char *name) {
+bool location_is_named(const struct location *location, const char *name) {
     return strncmp(name, location->name, location->name_length) == 0 &&
            !name[location->name_length];
 }
 
 static struct node *look_up(const struct location *location) {
-    if (location->name_length == 0 || is_named(location, ".")) return location->folder;
-    if (is_named(location, "..")) return location->folder->parent;
+    if (location->name_length == 0 || location_is_named(location, ".")) return location->folder;
+    if (location_is_named(location, "..")) return location->folder->parent;
     struct node *child = location->folder->first_child;
-    while (child && !is_named(location, child->name)) child = child->next_sibling;
+    while (child && !location_is_named(location, child->name)) child = child->next_sibling;
     return child;
 }
 
-static long walk(int base, const char *path, bool makes_folders, struct location *location) {
+enum missing_folder { FAIL, MAKE_FOR_PROGRAM, MAKE_FOR_SETUP };
+
+static long walk(int base, const char *path, enum missing_folder if_missing,
+                 struct location *location) {
     struct node *folder = *path == '/' ? &root : working_folder;
     if (!*path) return -ENOENT;
     if (*path != '/' && base != AT_FDCWD && node_of_descriptor(base, &folder) < 0) return -EBADF;
@@ -39,17 +42,24 @@ static long walk(int base, const char *path, bool makes_folders, struct location
         if (*path && location->node && location->node->kind != NODE_FOLDER) return -ENOTDIR;
         path += strspn(path, "/");
         if (!*path) return 0;
-        if (!location->node && !makes_folders) return -ENOENT;
-        if (!location->node) location->node = tree_create(location, NODE_FOLDER);
+        if (location->node) continue;
+        if (if_missing == FAIL) return -ENOENT;
+        if (if_missing == MAKE_FOR_PROGRAM) TRY(scratch_check_creation(location));
+        location->node = tree_create(location, NODE_FOLDER);
+        location->node->is_scratch = if_missing == MAKE_FOR_PROGRAM;
     }
 }
 
 long tree_locate(int base, const char *path, struct location *location) {
-    return walk(base, path, false, location);
+    return walk(base, path, FAIL, location);
 }
 
 long tree_locate_for_creation(int base, const char *path, struct location *location) {
-    return walk(base, path, true, location);
+    return walk(base, path, MAKE_FOR_PROGRAM, location);
+}
+
+long tree_locate_for_setup(const char *path, struct location *location) {
+    return walk(AT_FDCWD, path, MAKE_FOR_SETUP, location);
 }
 
 long tree_find(int base, const char *path, struct node **node) {
@@ -84,7 +94,7 @@ struct node *tree_create(const struct location *location, enum node_kind kind) {
 
 struct node *tree_add(const char *path, enum node_kind kind) {
     struct location location;
-    if (tree_locate_for_creation(AT_FDCWD, path, &location) < 0)
+    if (tree_locate_for_setup(path, &location) < 0)
         panic("kit: the setup has a path that cannot be made\n");
     return location.node ? location.node : tree_create(&location, kind);
 }

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use contrail_recording::{Cadence, Error, Options, PipedTraffic, TrafficReader};
 
 use super::destination::{Destination, Run};
@@ -67,10 +67,20 @@ async fn record(arguments: &Arguments, path: &Path) -> anyhow::Result<()> {
     if live.is_wanted() {
         let signals = watch_signals()?;
         let bridge = Box::new(live.bridge(guest, signals.end_run.clone())?);
-        let failure = bridge.output_failure();
-        destination
-            .record_unrepeatable(&run(live.progress_bar()), bridge, spools, &signals)
-            .await?;
+        let (failure, lost_write) = (bridge.output_failure(), bridge.lost_write());
+        let run = run(live.progress_bar());
+        let outcome = destination.record_unrepeatable(&run, bridge, spools, &signals).await;
+        if let Some(path) = lost_write.get() {
+            if let Err(error) = outcome {
+                say!("warning: {error:#}");
+            }
+            bail!(
+                "the run was stopped, since the guest wrote to {path}, and took that for saved. It \
+                 was built with an older kit, which cannot refuse a write. Rebuild it with this \
+                 release's guests/kit/cc, or give --scratch with that path if the file may be lost"
+            );
+        }
+        outcome?;
         return match failure.get() {
             Some(error) => Err(anyhow!("what the guest printed is only recorded: {error}")),
             None => Ok(()),

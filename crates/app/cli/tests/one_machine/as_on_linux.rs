@@ -66,7 +66,7 @@ pub(crate) fn reset(socket: TcpStream) {
 }
 
 fn recorder(backend: SocketAddr) -> Command {
-    let options = "--listen 127.0.0.1:0 --stdio --out rec --checkpoint-every 1s";
+    let options = "--listen 127.0.0.1:0 --stdio --scratch lock --out rec --checkpoint-every 1s";
     let mut command = Command::new(env!("CARGO_BIN_EXE_contrail"));
     command.args(format!("record guest.elf {options} --connect {backend} --").split(' '));
     command

@@ -49,7 +49,7 @@ fn a_guest_reads_only_the_given_files_and_changes_none() {
     folder.write("given/large", Vec::from_iter((0..3 << 20).map(|offset| (offset % 251) as u8)));
     let printed = folder
         .ok("PRIVATE=hidden PASSED=on contrail record guest.elf --stdio --out rec \
-         --file given --env PASSED --env SET=a=b -- given/rates.conf '' 12.5 2>&1");
+         --file given --scratch given --env PASSED --env SET=a=b -- given/rates.conf '' 12.5 2>&1");
     for words in ["price 0.00\n", "all is well", "tried fork,", "tried inotify_init1,"] {
         assert!(printed.contains(words), "{printed}");
     }
@@ -71,12 +71,58 @@ fn a_guest_reads_only_the_given_files_and_changes_none() {
 }
 
 #[test]
+fn every_change_outside_the_scratch_paths_fails_and_its_path_is_named() {
+    let folder = built("cc", "read_only.c");
+    folder.ok("mkdir -p given/empty cache; echo old >given/orders; echo old >given/log");
+    let printed = folder.ok("contrail record guest.elf --stdio --out rec --file given \
+         --scratch given/log --scratch cache --scratch /run/shop/pid --scratch /var/shop/ 2>&1");
+    assert!(printed.contains("all is well"), "{printed}");
+    let own = ["given/orders", "given/empty", "given/new", "given/moved", "cache2"];
+    let own = own.map(|name| folder.path(name).display().to_string());
+    for path in own.iter().map(String::as_str).chain(["/no/such/folder/file", "/run/shop/pid2"]) {
+        assert_eq!(printed.matches(&format!("may not change {path},")).count(), 1, "{printed}");
+    }
+    assert_eq!(folder.ok("cat given/orders given/log; ls cache"), "old\nold\n");
+    folder.ok("contrail replay rec");
+}
+
+#[test]
+fn a_guest_of_an_older_kit_is_stopped_before_it_confirms_a_write_that_is_lost() {
+    let folder = Folder::new();
+    let source = r#"#include <contrail.h>
+        #include <string.h>
+        int main(void) {
+            char line[256] = "write 4100000000 ", *path = strchr(line, 0);
+            contrail_send("start 3\nlisten 80\n", 18, 4294967293u);
+            for (struct contrail_message got; (got = contrail_recv(path, 200)).length;) {
+                if (got.channel != 100) continue;
+                contrail_send(line, path - line + got.length, 4294967293u);
+                contrail_send("SAVED\n", 6, 100);
+            }
+        }"#;
+    folder.write("guest.c", source);
+    folder.ok(&format!("{ROOT}/guests/kit/build -o guest.elf guest.c"));
+    let given = folder.path("guest.c").display().to_string();
+    for (name, lost) in [("first", "/var/logs"), ("second", &given)] {
+        let options = ["--out", name, "--file", "guest.c", "--scratch", "/var/log"];
+        let recorder = Recorder::start_with(&folder, &options);
+        let mut client = recorder.connect();
+        assert_eq!([client.ask("/var/log/shop"), client.ask("/tmp/own/file")], ["SAVED"; 2]);
+        client.socket.write_all(format!("{lost}\n").as_bytes()).unwrap();
+        assert_eq!(client.socket.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+        let (status, told) = recorder.await_exit();
+        assert!(status == Some(1) && told.contains(&format!("wrote to {lost},")), "{told}");
+    }
+}
+
+#[test]
 fn a_bad_file_address_or_variable_is_refused_before_the_run() {
     let folder = Folder::new();
     folder.ok("contrail guest chains --out guest.elf; mkfifo pipe");
     for (options, complaint) in [
         ("--file missing", "\"missing\": No such file"),
         ("--file pipe", "neither an ordinary file nor a folder"),
+        ("--scratch guest.elf/logs", "Not a directory"),
         ("--connect 6379", "expected an address"),
         ("--env CONTRAIL_NOT_SET", "it is not set"),
         ("--listen 127.0.0.1:0=http", "the guest's port"),

@@ -67,6 +67,12 @@ impl Recorder {
         assert!(self.messages.any(is_saved), "the recorder has ended");
     }
 
+    /// Gives the exit status, and the messages that were not yet read.
+    pub(crate) fn await_exit(mut self) -> (Option<i32>, String) {
+        let messages = self.messages.by_ref().map(|message| message.unwrap() + "\n").collect();
+        (self.process.wait().unwrap().code(), messages)
+    }
+
     /// Presses Ctrl-C.
     pub(crate) fn stop(mut self) {
         kill_process(Pid::from_child(&self.process), Signal::INT).unwrap();

@@ -47,8 +47,14 @@ fn redis_serves_its_benchmark_and_a_sum_is_traced_to_its_terms() {
     let told = folder.ok(forgetful);
     assert!(told.contains("ended by itself") && told.contains("No such file"), "{told}");
 
+    // Redis cannot keep its promise to save, so it must not make it.
+    let options = ["--out", "refused", "--file", "redis.conf", "--", "redis.conf"];
+    let recorder = Recorder::start_with(&folder, &options);
+    assert_eq!(recorder.connect().ask("save").trim_end(), "-ERR");
+    recorder.stop();
+
     let began = Instant::now();
-    let recorder = start(&folder, "--file redis.conf -- redis.conf");
+    let recorder = start(&folder, "--file redis.conf --scratch . -- redis.conf");
     let place = format!("-h 127.0.0.1 -p {}", recorder.address.port());
     let ask = |command| folder.ok(&format!("redis-cli {place} {command}"));
     assert_eq!(ask("set stock 40000"), "OK\n");
@@ -129,7 +135,8 @@ fn nginx_serves_files_and_proxies_and_a_header_is_traced_to_its_line() {
     let mut recorder = start(
         &folder,
         &format!(
-            "--listen 127.0.0.1:0=81 --file {path} --file site --connect {upstream_address} -- -c {path}"
+            "--listen 127.0.0.1:0=81 --file {path} --file site --scratch /usr/local/nginx \
+             --connect {upstream_address} -- -c {path}"
         ),
     );
     let (files, proxy) = (recorder.address, recorder.next_address());
