@@ -182,6 +182,15 @@ impl Connection {
         self.origin == Origin::Accepted && self.output != Output::Closed && self.failure.is_none()
     }
 
+    /// Whether it is a client to which the guest could have sent more.
+    pub(crate) fn is_unfinished_client(&self) -> bool {
+        self.origin == Origin::Accepted && self.output == Output::Open
+    }
+
+    pub(crate) fn is_unserved(&self) -> bool {
+        self.is_unserved
+    }
+
     pub(crate) fn may_be_unread(&self) -> bool {
         self.is_live_client() && (self.is_unserved || self.is_unanswered)
     }

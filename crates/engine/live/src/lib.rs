@@ -3,8 +3,8 @@
 //!
 //! The guest's own thread serves every socket, and reads more only once the guest has taken all that
 //! was read. So a fast sender is held back by TCP. Replies that a slow client has not taken wait here.
-//! No end that was not clean is passed on as clean, in either direction, and no wait for a peer keeps
-//! the recorder from saving or from stopping.
+//! A peer's reset is never passed on as a clean end, and no wait for a peer keeps the recorder from
+//! saving or from stopping.
 //!
 //! A guest that asks on the control channel also learns of connections, and gets timeouts, arguments,
 //! files and outgoing connections. Any other guest sees only its clients' bytes.
@@ -37,7 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     clock::Clock,
-    connection::Output,
+    connection::{Connection, Output},
     control::{Notice, Request, Version},
     exit_timer::ExitTimer,
     inbox::Inbox,
@@ -278,9 +278,12 @@ impl Bridge {
         while let Some((unread, _)) = self.inbox.take(inbox::LONGEST_MESSAGE) {
             self.network.abort(unread);
         }
-        // Such a guest closes its connections when it exits, so it has crashed if any is open.
-        if self.inbox.version >= Version::Three {
-            self.network.abort_unanswered();
+        // These guests close their connections when they exit, so they have crashed or run out of
+        // time if any is open. Only the newer ones always say when they have read all.
+        match self.inbox.version {
+            Version::Four => self.network.abort_where(Connection::is_unserved),
+            Version::Three => self.network.abort_where(Connection::may_be_unread),
+            Version::None | Version::One | Version::Two => {}
         }
         self.network.close_all();
         self.await_room(STANDARD_OUTPUT, None);
@@ -487,8 +490,9 @@ impl Traffic for Bridge {
         self.network.flush();
         self.standard_output.flush(Duration::ZERO, &mut self.inbox);
         let has_run_out = self.exit_timer().is_some_and(ExitTimer::has_run_out);
-        if has_run_out {
-            self.network.abort_unfinished();
+        // A program for Linux is ended as if by SIGKILL, which resets no connection by itself.
+        if has_run_out && self.inbox.version < Version::Three {
+            self.network.abort_where(Connection::is_unfinished_client);
         }
         has_run_out
     }

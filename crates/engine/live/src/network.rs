@@ -217,19 +217,9 @@ impl Network {
         }
     }
 
-    /// Resets the clients to which the guest could have sent more. A backend is spared, as on Linux,
-    /// since a reset would drop much that the program counts as passed on.
-    pub(crate) fn abort_unfinished(&mut self) {
-        let unfinished = self
-            .connections
-            .extract_if(|_, one| one.output == Output::Open && one.origin == Origin::Accepted);
-        unfinished.for_each(|(_, connection)| connection.reset());
-    }
-
-    /// Resets the connections whose last bytes the guest's program may not have read.
-    pub(crate) fn abort_unanswered(&mut self) {
-        let unanswered = self.connections.extract_if(|_, one| one.may_be_unread());
-        unanswered.for_each(|(_, connection)| connection.reset());
+    pub(crate) fn abort_where(&mut self, is_chosen: fn(&Connection) -> bool) {
+        let chosen = self.connections.extract_if(|_, connection| is_chosen(connection));
+        chosen.for_each(|(_, connection)| connection.reset());
     }
 
     /// Whether any client may be in the middle of a message.

@@ -52,14 +52,6 @@ bool address_is_taken(const struct stream *socket, const struct endpoint *wanted
     return false;
 }
 
-bool connections_mention_unaccepted(void) {
-    struct stream *client = unaccepted;
-    while (client && (client->channel == NO_CHANNEL || client->output_has_ended))
-        client = client->next;
-    if (client) stream_set_paused(client, true);
-    return client;
-}
-
 static struct stream *offer(struct endpoint remote, struct endpoint local) {
     struct stream *connection = socket_new(AF_INET, SOCK_STREAM);
     connection->origin = UNACCEPTED;
@@ -73,7 +65,6 @@ static struct stream *offer(struct endpoint remote, struct endpoint local) {
 
 void connection_arrived(uint32_t channel, struct endpoint remote, struct endpoint local) {
     if (!stream_on_channel(channel)) stream_attach(offer(remote, local), channel);
-    streams_note_waiting_client();
 }
 
 static void reset_clients_of(uint16_t port) {

@@ -1,7 +1,6 @@
 #include "signals.h"
 
 #include "memory.h"
-#include "streams.h"
 #include "traffic.h"
 
 #define BIT(signal) (1ULL << ((signal)-1))
@@ -118,8 +117,9 @@ static void run_handler(siginfo_t *information) {
 }
 
 bool signals_deliver(void) {
-    /* Once the traffic has ended, a call that is made again could never finish. */
-    bool restarts = !traffic_has_ended;
+    /* Once the traffic has ended, a call that is made again could never finish. After a stop it
+     * must not, since the program could take its failure for the end of a message. */
+    bool restarts = !traffic_has_ended || traffic_is_stopping;
     while (signals_due(current_thread)) {
         siginfo_t information = take(signals_due(current_thread));
         int signal = information.si_signo;
@@ -131,7 +131,6 @@ bool signals_deliver(void) {
 }
 
 long wait_with_mask(const void *awaited, int64_t deadline, const uint64_t *mask) {
-    if (deadline == NEVER) streams_note_idle();
     if (!mask) return thread_wait(awaited, deadline);
     uint64_t before = current_thread->blocked_signals;
     current_thread->blocked_signals = *mask;

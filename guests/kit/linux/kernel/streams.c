@@ -15,17 +15,10 @@ enum {
 size_t send_window;
 /* The streams that have a channel. */
 static struct stream *buckets[BUCKET_COUNT];
-/* The client for which the only thread waits. */
-static struct stream *awaited_client;
-static unsigned idle_waits, backend_calls;
 
 static void for_each_channel(void (*visit)(struct stream *)) {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
         for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket) visit(each);
-}
-
-static void cut_off(struct stream *stream) {
-    if (stream->family) stream->output_has_ended = true;
 }
 
 /* How many bytes the next write may take. Any that the host's socket has no room for would be lost
@@ -55,10 +48,6 @@ long stream_peek(struct stream *stream, void *bytes, size_t capacity, int flags,
     size_t unread = buffer_length(&stream->unread);
     if (unread <= skipped) {
         if (!stream->input_has_ended) return -EAGAIN;
-        /* The stop may have cut a message. Many programs take an error for its end, and what they
-         * make of it must reach nobody. */
-        if (traffic_is_stopping && traffic_has_ended && stream->error && stream->is_unanswered)
-            for_each_channel(cut_off);
         return stream->error == EPIPE ? 0 : -stream->error;
     }
     size_t length = MIN(capacity, unread - skipped);
@@ -73,42 +62,8 @@ static long read_stream(struct file *file, void *bytes, size_t capacity, int fla
     if (length <= 0) return length;
     bool was_full = stream->peer && room_of(stream->peer) == 0;
     unread_take(stream, length);
-    stream->is_unanswered = true;
-    stream->waits_when_read = idle_waits;
-    stream->calls_when_read = backend_calls;
     if (was_full) file_changed(&stream->peer->file);
     return length;
-}
-
-static bool could_stall_all_clients(const struct stream *stream, int flags) {
-    return stream->origin == ACCEPTED && stream->channel != NO_CHANNEL && thread_count == 1 &&
-           !(flags & MSG_DONTWAIT) && !stream->file.write_timeout;
-}
-
-void streams_note_idle(void) {
-    idle_waits++;
-}
-
-/* A program that has fallen idle since a message, and has asked no backend, is done with it. */
-static bool may_be_owed_a_reply(const struct stream *client) {
-    return client->is_unanswered &&
-           (client->waits_when_read == idle_waits || client->calls_when_read != backend_calls);
-}
-
-static bool another_client_waits(const struct stream *slow) {
-    if (connections_mention_unaccepted()) return true;
-    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++)
-        for (struct stream *each = buckets[bucket]; each; each = each->next_in_bucket) {
-            bool is_live = each != slow && each->origin == ACCEPTED && !each->output_has_ended;
-            if (is_live && (may_be_owed_a_reply(each) || buffer_length(&each->unread) > 0))
-                return true;
-        }
-    return false;
-}
-
-void streams_note_waiting_client(void) {
-    if (awaited_client) file_changed(&awaited_client->file);
-    awaited_client = NULL;
 }
 
 static bool is_due_for_a_look(struct stream *stream) {
@@ -118,26 +73,14 @@ static bool is_due_for_a_look(struct stream *stream) {
     return stream->channel != NO_CHANNEL && ++stream->unchecked_writes > most;
 }
 
-static long write_stream(struct file *file, const void *bytes, size_t length, int flags) {
+static long write_stream(struct file *file, const void *bytes, size_t length, UNUSED int flags) {
     struct stream *stream = (struct stream *)file;
     if (stream->type == SOCK_DGRAM) return unsupported("UDP", ENETUNREACH);
     if (stream->state == CONNECTING) return -EAGAIN;
-    bool may_stall = could_stall_all_clients(stream, flags) && room_of(stream) < length;
-    if (may_stall || is_due_for_a_look(stream)) traffic_poll_if_live();
-    if (may_stall && traffic_has_ended && stream->unacknowledged >= send_window) cut_off(stream);
-
-    stream->is_held_back = true;
+    if (is_due_for_a_look(stream)) traffic_poll_if_live();
     if (stream->state != CONNECTED || stream->output_has_ended) return error_or(stream, EPIPE);
-    /* The only thread waits for a client only while no other waits for it. Then the recorder gets
-     * every byte, and does the waiting. It drops a client that goes on keeping others waiting. */
-    bool must_go_on = may_stall && (traffic_has_ended || another_client_waits(stream));
-    size_t room = must_go_on ? SIZE_MAX : room_of(stream);
-    if (room == 0 && may_stall) awaited_client = stream;
+    size_t room = room_of(stream);
     if (room == 0) return -EAGAIN;
-    stream->is_held_back = length > room;
-    stream->is_unanswered = false;
-    if (stream->family && stream->origin != ACCEPTED) backend_calls++;
-    stream->was_written_since_stop = traffic_is_stopping;
     /* The room comes from the lengths of earlier writes, on which this one's must not depend. */
     if (length > room) length = __kit_untainted(room);
     if (stream->peer) {
@@ -176,18 +119,10 @@ static unsigned poll_stream(struct file *file) {
     return (file->flags & O_ACCMODE) == O_RDONLY ? events & ~WRITABLE : events;
 }
 
-/* Whether the recorder's stop has cut a reply short. A reset also drops what the host has not yet
- * delivered, which for a slow backend may be much that the program counts as passed on. */
-static bool is_cut_short(const struct stream *stream) {
-    return traffic_is_stopping && stream->is_held_back &&
-           (stream->origin == ACCEPTED || stream->output_has_ended);
-}
-
-/* Linux resets a connection in all of these cases but the last. */
+/* Linux resets a connection in these cases. In any other it delivers all that was written. */
 static bool ends_in_a_reset(const struct stream *stream) {
-    return stream->family &&
-           (socket_resets_on_close(stream) || buffer_length(&stream->unread) > 0 ||
-            stream->origin == UNACCEPTED || is_cut_short(stream));
+    return stream->family && (socket_resets_on_close(stream) ||
+                              buffer_length(&stream->unread) > 0 || stream->origin == UNACCEPTED);
 }
 
 static void close_channel(struct stream *stream) {
@@ -207,7 +142,6 @@ void exit_process(int code) {
 static void close_stream(struct file *file) {
     struct stream *stream = (struct stream *)file;
     socket_withdraw(stream);
-    if (awaited_client == stream) awaited_client = NULL;
     if (stream->channel != NO_CHANNEL) {
         UNLINK(buckets[stream->channel % BUCKET_COUNT], stream, next_in_bucket);
         close_channel(stream);
@@ -273,7 +207,6 @@ void stream_deliver(struct stream *stream, const void *bytes, size_t length) {
         else traffic_request("abort %u\n", stream->channel);
         stream_fail(stream, ENOBUFS);
     }
-    if (stream->origin == ACCEPTED && stream != awaited_client) streams_note_waiting_client();
     file_changed(&stream->file);
 }
 
@@ -297,23 +230,8 @@ void stream_fail(struct stream *stream, int error) {
     stream_end_input(stream);
 }
 
-/* The end of a traffic file is that of every input. But after a stop, more may have been coming. */
-static void end_with_the_traffic(struct stream *stream) {
-    bool is_open = !stream->input_has_ended && (stream->file.flags & O_ACCMODE) != O_WRONLY;
-    if (traffic_is_stopping && is_open) stream->error = stream->family ? ECONNRESET : EIO;
-    stream_end_input(stream);
-}
-
 void streams_end_all_input(void) {
-    for_each_channel(end_with_the_traffic);
-}
-
-static void note_cut_short(struct stream *stream) {
-    stream->is_held_back |= stream->was_written_since_stop;
-}
-
-void streams_note_cut_short(void) {
-    for_each_channel(note_cut_short);
+    for_each_channel(stream_end_input);
 }
 
 SYSCALL(pipe2, int fds[2], int flags) {

@@ -37,13 +37,6 @@ struct stream {
     /* How many of those the host's socket is sure to take, or 0 if the recorder has not said. */
     size_t window;
     bool input_has_ended, output_has_ended, is_paused;
-    /* Its last write did not take all that the program had. */
-    bool is_held_back;
-    /* It was read from since it was last written to. */
-    bool is_unanswered;
-    /* The counts of idle waits, and of writes to backends, at that read. */
-    unsigned waits_when_read, calls_when_read;
-    bool was_written_since_stop;
     /* What the recorder was last told of `unread`, and whether that may be out of date. */
     bool is_said_to_have_unread, has_news_of_unread;
     struct stream *next_with_news;
@@ -89,14 +82,8 @@ void stream_end_input(struct stream *stream);
 void stream_break(struct stream *stream, int error);
 /* The other end is gone. What it had sent can be read, and then comes the error. */
 void stream_fail(struct stream *stream, int error);
-/* A client has come, or has sent something. */
-void streams_note_waiting_client(void);
-/* The program waits for any event, with no timeout. */
-void streams_note_idle(void);
-/* The traffic has ended. */
+/* The traffic has ended, and not because the recorder was stopped. */
 void streams_end_all_input(void);
-/* The program is about to be ended, though it has not finished its work. */
-void streams_note_cut_short(void);
 
 /* unread.c */
 void stream_set_paused(struct stream *stream, bool is_paused);
@@ -115,8 +102,6 @@ void connection_arrived(uint32_t channel, struct endpoint remote, struct endpoin
 void connection_established(uint32_t ticket, uint32_t channel, struct endpoint local);
 void connection_failed(uint32_t ticket, int error);
 bool listener_is_ready(const struct stream *listener);
-/* Whether a client waits to be accepted. If so, this lets the recorder know. */
-bool connections_mention_unaccepted(void);
 /* Whether a listener has the address that this socket wants. */
 bool address_is_taken(const struct stream *socket, const struct endpoint *wanted);
 /* Ends a socket's listening or dialling. */

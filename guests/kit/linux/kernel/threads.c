@@ -62,8 +62,6 @@ static void terminate(void) {
         if (process_signals && !traffic_is_live) timers_expire(timers_earliest());
         return;
     }
-    /* The recorder ended the run, which is no failure of the program. */
-    if (was_signalled) streams_note_cut_short();
     /* As at a SIGTERM on Linux, no exit handler may run, since it would take the work for done. */
     if (traffic_is_stopping) exit_process(0);
     if (is_exiting || thread_count > 1 || exited.thread) exit_process(0);

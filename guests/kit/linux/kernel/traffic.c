@@ -148,7 +148,9 @@ static void receive(bool is_waiting) {
     struct stream *stream = stream_on_channel(received.channel);
     if (received.length == 0) {
         traffic_has_ended = true;
-        streams_end_all_input();
+        /* A stop may have cut a message, and many programs take any failed read for its end. So
+         * the reads go on waiting, until the program is ended as if by SIGKILL. */
+        if (!traffic_is_stopping) streams_end_all_input();
     } else if (stream) {
         stream_deliver(stream, message, received.length);
     } else if (received.channel == CONTROL_CHANNEL) {

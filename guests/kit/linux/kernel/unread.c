@@ -65,6 +65,8 @@ void unread_take(struct stream *stream, size_t length) {
     else stream->unread.start = stream->unread.end = 0;
     held_bytes += held_by(stream);
     note_change(stream);
+    /* If the program were to end now, a needless reset would drop what it has written. */
+    if (stream->is_said_to_have_unread && buffer_length(&stream->unread) == 0) unread_tell();
     unread_want(stream, held_bytes > MOST_HELD_BYTES ? 1 : RESUME_BELOW);
 }
 

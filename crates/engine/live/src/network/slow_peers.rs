@@ -1,7 +1,8 @@
 //! How long the recorder waits for a peer that does not take the guest's bytes.
 //!
 //! While the guest has the connection open, that is for ever, as on Linux, unless the peer is a
-//! client that keeps others waiting. A peer that is given up gets a reset, and the user a warning.
+//! bare guest's client that keeps others waiting. A peer that is given up gets a reset, and the user
+//! a warning.
 
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,10 @@ impl Network {
 
     /// Waits up to `patience` for the peer of a full channel, while the whole guest is held up.
     pub(crate) fn await_peer(&mut self, channel: Channel, patience: Duration, inbox: &mut Inbox) {
+        if inbox.version >= Version::Two {
+            self.await_events(patience);
+            return self.flush();
+        }
         self.accept_clients(inbox);
         let (others_wait, began) = (self.others_wait(channel, inbox.version), Instant::now());
         self.await_events(patience);

@@ -1,4 +1,4 @@
-//! An end that was not clean is never shown as clean, and what came before it is not lost.
+//! Connections end as they do on Linux, and what came before an end is not lost.
 
 use std::{
     io::{Read, Write},
@@ -131,7 +131,7 @@ fn a_stop_does_not_make_a_program_commit_half_of_its_input() {
 }
 
 #[test]
-fn a_handler_of_sigterm_can_still_send_and_then_every_connection_fails() {
+fn a_handler_of_sigterm_can_still_send_and_then_the_program_is_killed() {
     let program = Program::build(
         r#"static int backend;
         static void take_leave(int signal) { write(backend, "bye", 3); }
@@ -146,36 +146,39 @@ fn a_handler_of_sigterm_can_still_send_and_then_every_connection_fails() {
     let (mut backend, _client) = (service.dialled(), service.client(b"half"));
     service.hear(1);
     assert_eq!(service.stop(), Some(0));
-    service.hear(2);
+    service.hear(usize::MAX);
     assert_eq!(backend.read(&mut [0; 99]).unwrap(), "bye".len());
     service.read_to_end(&backend);
-    assert_eq!(service.seen, ["4", "ECONNRESET", "ECONNRESET", "connection reset"]);
+    assert_eq!(service.seen, ["4", "0 bytes, and a clean end"]);
 }
 
 #[test]
-fn a_reply_that_goes_on_after_sigterm_and_never_ends_is_reset() {
+fn a_reply_that_goes_on_after_sigterm_and_never_ends_loses_no_row() {
     let program = Program::build(
         r#"static void run(void) {
             signal(SIGTERM, do_nothing);
-            for (int client = next_client();; usleep(100000)) write(client, "row\n", 4);
+            for (int client = next_client(), total = 0;; usleep(100000))
+                say("%d bytes, and a clean end", total += write(client, "row\n", 4));
         }"#,
     );
     let mut service = program.recorded();
-    let mut client = service.client(b"");
-    client.read_exact(&mut [0]).unwrap();
+    let client = service.client(b"");
+    service.hear(1);
     service.stop();
+    service.hear(usize::MAX);
     service.read_to_end(&client);
-    assert_eq!(service.seen, ["connection reset"]);
+    let [.., written, received] = &service.seen[..] else { panic!("it printed nothing") };
+    assert_eq!(written, received);
 }
 
 #[test]
-fn a_program_can_save_its_state_after_the_stop_has_failed_an_idle_client() {
+fn a_stop_does_not_make_a_program_commit_half_of_an_upload_whose_parts_it_acknowledges() {
     let program = Program::build(
         r#"static void run(void) {
             signal(SIGTERM, do_nothing);
             int backend = dial_backend(), client = next_client();
             while (read(client, block, 100) > 0) write(client, "+", 1);
-            write(backend, "SAVE", 4);
+            write(backend, "COMMIT", 6);
         }"#,
     );
     let mut service = program.recorded();
@@ -183,7 +186,21 @@ fn a_program_can_save_its_state_after_the_stop_has_failed_an_idle_client() {
     client.read_exact(&mut [0]).unwrap();
     service.stop();
     service.read_to_end(&backend);
-    assert_eq!(service.seen, ["4 bytes, and a clean end"]);
+    assert_eq!(service.seen, ["0 bytes, and a clean end"]);
+}
+
+#[test]
+fn a_crash_after_reading_all_loses_nothing_that_was_written() {
+    let source = r#"static void run(void) {
+        int client = next_client();
+        await_events(client, POLLIN);
+        write(client, "whole", 5);
+        read(client, block, 100);
+        setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
+        __builtin_trap();
+    }"#;
+    let peers = |service: &mut Service| service.read_to_end(&service.client(b"?"));
+    check(source, peers, &["5 bytes, and a clean end"]);
 }
 
 #[test]

@@ -1,20 +1,29 @@
-//! A slow peer means back-pressure, and holds up neither the recorder nor other clients.
+//! A slow peer means back-pressure, and never holds up the recorder.
 
 use std::{
     io::{Read, Write},
     net::TcpStream,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use contrail_testkit::open_bug;
 use rustix::process::Signal;
 
 use super::{PATIENCE, Program, Service, check};
 
-/// Longer than a client may keep others waiting.
+/// Longer than a bare guest's client may keep others waiting.
 const PAUSE: Duration = Duration::from_secs(4);
 const WHOLE: &str = "33554432 bytes, and a clean end";
+
+/// A library that gives the recorder's sockets small buffers.
+const SMALL_BUFFERS: &str = "#include <sys/socket.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int socket(int family, int type, int protocol) {
+        int made = syscall(SYS_socket, family, type, protocol);
+        setsockopt(made, SOL_SOCKET, SO_SNDBUF, &(int){10000}, sizeof(int));
+        return made;
+    }";
 
 /// Greets each client, and sends it as many MiB as its one byte says.
 const DOWNLOADS: &str = r#"static void run(void) {
@@ -109,10 +118,11 @@ fn a_stalled_client_of_one_thread_gets_all_that_was_written_before_a_stop() {
     let beside_another = "next_client(); await_events(listener, POLLIN)";
     for (peer, signal) in [("next_client()", Signal::TERM), (beside_another, Signal::KILL)] {
         let program = Program::build(&WRITES_UNTIL_STALLED.replace("PEER", peer));
-        let service = program.recorded();
-        let client = service.client(b"");
-        let _other = (peer == beside_another).then(|| service.client(b""));
-        open_bug("E7", "connection reset", || stop_beside_a_stalled_peer(service, client, signal));
+        for service in [program.native(), program.recorded()] {
+            let client = service.client(b"");
+            let _other = (peer == beside_another).then(|| service.client(b""));
+            stop_beside_a_stalled_peer(service, client, signal);
+        }
     }
 }
 
@@ -127,15 +137,18 @@ fn a_stalled_backend_gets_all_that_was_written_though_the_program_computes_throu
 }
 
 #[test]
+fn a_stalled_client_gets_all_that_was_written_though_the_program_outlasts_the_stop() {
+    let source = WRITES_UNTIL_STALLED.replace("PEER", "next_client(); signal(SIGTERM, do_nothing)");
+    for last_step in ["pause()", "*(volatile char *)block = 0"] {
+        let program = Program::build(&source.replace("pause()", last_step));
+        let service = program.recorded();
+        let client = service.client(b"");
+        stop_beside_a_stalled_peer(service, client, Signal::TERM);
+    }
+}
+
+#[test]
 fn a_stalled_backend_behind_a_slow_link_gets_all_that_was_written_before_a_kill() {
-    const SMALL_BUFFERS: &str = "#include <sys/socket.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        int socket(int family, int type, int protocol) {
-            int made = syscall(SYS_socket, family, type, protocol);
-            setsockopt(made, SOL_SOCKET, SO_SNDBUF, &(int){10000}, sizeof(int));
-            return made;
-        }";
     let program = Program::build(&WRITES_UNTIL_STALLED.replace("PEER", "dial_backend()"));
     let service = program.recorded_with(SMALL_BUFFERS);
     let backend = service.dialled();
@@ -184,33 +197,35 @@ fn a_client_that_pauses_beside_one_whose_message_needed_no_reply_gets_every_byte
 
 #[test]
 fn a_client_that_pauses_beside_an_idle_one_gets_every_byte_from_a_loop_with_a_timeout() {
-    let program = Program::build(&BESIDE_AN_IDLE_CLIENT.replace("-1", "1000"));
-    let service = program.recorded();
-    let (_idle, client) = (service.client(b"ACK"), service.client(b""));
-    let began = Instant::now();
-    let mut error = None;
-    while error.is_none() && began.elapsed() < PATIENCE {
-        thread::sleep(PAUSE / 8);
-        error = client.take_error().unwrap();
-    }
-    open_bug("AI4", "it was reset", || assert!(error.is_none(), "it was reset"));
+    let peers = |service: &mut Service| {
+        let (_idle, client) = (service.client(b"ACK"), service.client(b""));
+        service.hear(1);
+        thread::sleep(PAUSE);
+        service.read_to_end(&client);
+    };
+    check(&BESIDE_AN_IDLE_CLIENT.replace("-1", "1000"), peers, &["3", WHOLE]);
 }
 
 #[test]
-fn a_stalled_client_does_not_hold_up_one_whose_request_the_program_has_slept_on() {
-    let program = Program::build(
-        r#"static void run(void) {
-            int slow = next_client(), other = next_client();
-            read(other, block, 1);
-            usleep(1000);
-            write(slow, block, 32 << 20);
-            write(slow, block, 1);
-            write(other, "!", 1);
-        }"#,
-    );
-    let service = program.recorded();
-    let (_slow, mut other) = (service.client(b""), service.client(b"?"));
-    other.read_exact(&mut [0]).unwrap();
+fn a_client_that_pauses_gets_every_byte_before_one_whose_request_the_program_has_slept_on() {
+    let source = r#"static void run(void) {
+        int slow = next_client(), other = next_client();
+        read(other, block, 1);
+        usleep(1000);
+        write(slow, block, 16 << 20);
+        write(slow, block, 16 << 20);
+        write(other, "!", 1);
+    }"#;
+    let peers = |service: &mut Service| {
+        let (slow, other) = (service.client(b""), service.client(b"?"));
+        thread::sleep(PAUSE);
+        other.set_nonblocking(true).unwrap();
+        assert!(other.peek(&mut [0]).is_err(), "the writes did not block");
+        other.set_nonblocking(false).unwrap();
+        service.read_to_end(&slow);
+        service.read_to_end(&other);
+    };
+    check(source, peers, &[WHOLE, "1 bytes, and a clean end"]);
 }
 
 #[test]
@@ -231,20 +246,20 @@ fn a_download_that_pauses_for_long_after_the_close_keeps_its_tail() {
 }
 
 #[test]
-fn a_client_that_keeps_another_waiting_is_reset_with_a_warning() {
+fn a_client_that_keeps_another_waiting_gets_every_byte() {
     for comes_before_the_request in [false, true] {
-        let program = Program::build(DOWNLOADS);
-        let mut service = program.recorded();
-        let mut deaf = service.client(b"");
-        deaf.read_exact(&mut [0]).unwrap();
-        let early = comes_before_the_request.then(|| service.client(b""));
-        service.await_message("Saved the");
-        deaf.write_all(&[32]).unwrap();
-        deaf.peek(&mut [0]).unwrap();
-        early.unwrap_or_else(|| service.client(b"")).read_exact(&mut [0]).unwrap();
-        service.read_to_end(&deaf);
-        assert_eq!(service.seen, ["connection reset"]);
-        service.await_message(&format!("{} (channel 100) was reset", deaf.local_addr().unwrap()));
+        let peers = |service: &mut Service| {
+            let mut slow = service.client(b"");
+            slow.read_exact(&mut [0]).unwrap();
+            let early = comes_before_the_request.then(|| service.client(b""));
+            slow.write_all(&[32]).unwrap();
+            slow.peek(&mut [0]).unwrap();
+            let mut other = early.unwrap_or_else(|| service.client(b""));
+            thread::sleep(PAUSE);
+            service.read_to_end(&slow);
+            other.read_exact(&mut [0]).unwrap();
+        };
+        check(DOWNLOADS, peers, &[WHOLE]);
     }
 }
 
@@ -260,7 +275,10 @@ fn a_recorder_saves_and_stops_beside_a_client_that_does_not_read() {
     }
     assert_eq!(service.stop(), Some(0));
     service.read_to_end(&client);
-    assert_eq!(service.seen, ["connection reset"]);
+    let events = program.folder.json("contrail events rec --outputs --channel 100 --all --json");
+    let lengths = events["events"].as_array().unwrap()[1..].iter().map(|event| &event["length"]);
+    let written: u64 = lengths.map(|length| length.as_u64().unwrap()).sum();
+    assert_eq!(service.seen, [format!("{written} bytes, and a clean end")]);
     program.folder.ok("contrail replay rec");
 }
 
@@ -276,20 +294,22 @@ fn a_recorder_saves_and_stops_while_nobody_reads_what_its_guest_prints_for_ever(
 
 #[test]
 fn a_reply_that_a_killed_recorder_still_held_ends_in_a_reset() {
-    let source = r#"static void run(void) {
-        int client = next_client();
-        await_events(listener, POLLIN);
-        report(write(client, block, 16 << 20));
+    // Only a program that goes round the kit's kernel can send more than the socket has room for.
+    let source = r#"void contrail_send(const void *, unsigned, unsigned);
+    static void run(void) {
+        next_client();
+        for (int i = 0; i < 3; i++) contrail_send(block, 1 << 20, 100);
+        say("sent");
         pause();
     }"#;
     let program = Program::build(source);
-    let mut service = program.recorded();
-    let (client, _other) = (service.client(b""), service.client(b""));
+    let mut service = program.recorded_with(SMALL_BUFFERS);
+    let client = service.client(b"");
     service.hear(1);
     service.signal(Signal::KILL);
     service.stop();
     service.read_to_end(&client);
-    assert_eq!(service.seen, ["16777216", "connection reset"]);
+    assert_eq!(service.seen, ["sent", "connection reset"]);
 }
 
 #[test]
