@@ -138,11 +138,6 @@ pub(crate) async fn of_state(
     inputs.print_text(&query, &next, &options.style).await
 }
 
-pub(crate) fn expect_a_fault(recording: &Recording) -> anyhow::Result<()> {
-    let no_fault = || bad_input(anyhow!("the run did not end in a fault"));
-    contrail_views::fault_of(recording).map(drop).ok_or_else(no_fault)
-}
-
 /// A script's query may reach past the end, but a person who names no real byte has mistyped.
 pub(crate) fn first_selected(
     recording: &Recording,

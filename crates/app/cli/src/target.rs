@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow};
 use contrail_api::{KeptFrom, KnownSpan, RecordingFilter, RunFacts, SavedRecording};
 use contrail_client::Client;
+use contrail_machine::Time;
 use contrail_query::{Query, Row, canonical_text, sets};
 use contrail_recording::{Ending, Recording, RecordingId};
 use tokio::sync::OnceCell;
@@ -20,6 +21,7 @@ use crate::{
     recording_folder::has_recording,
     remote::{self, DeliverBlocks},
     sandbox::Sandbox,
+    words,
 };
 
 #[derive(Debug, clap::Args)]
@@ -103,6 +105,28 @@ impl Target {
             None => pulse::lifetime(&self.recording, recording.facts().instructions),
         };
         Ok(KnownSpan::of_recording(&recording, lifetime).await?)
+    }
+
+    /// Fails unless the run ended in a fault. A service that crashes is usually started again, and
+    /// its new run takes the name, so the error names the latest namesake that did end so.
+    pub(crate) async fn expect_a_fault(&self) -> anyhow::Result<()> {
+        if self.open().await?.facts().end == Ending::Fault {
+            return Ok(());
+        }
+        let mut problem = "the run did not end in a fault".to_owned();
+        if let Some((client, _)) = self.on_cluster().await? {
+            let (_, _, own) = cluster::find_claim(&client, &self.as_typed()).await?;
+            let mut runs = client.recordings().await?;
+            runs.retain(|run| run.is_namesake_of(&own) && run.facts.end == "fault");
+            if let Some(run) = runs.iter().max_by_key(|run| run.started()) {
+                let time = words::time(Time(run.last_time.unwrap_or_default().0));
+                problem += &format!(
+                    ". Another run of that name did, with its last event at {time} UTC: ask about {}",
+                    run.name
+                );
+            }
+        }
+        Err(bad_input(anyhow!(problem)))
     }
 
     fn cannot_open(&self) -> String {

@@ -7,12 +7,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use contrail_api::{NewUpload, unix_nanoseconds};
+use contrail_machine::{End, Fault};
 use contrail_recording::{
-    Ending, Error, LatestEvent, Notice, Options, Progress, Recording, RecordingId, Reserve,
-    Retention, Saving, Sequels, Traffic, record_and_save, record_service,
+    Ending, Error, LatestEvent, Notice, Options, Progress, Recording, Reserve, Retention, Saving,
+    Sequels, Traffic, record_and_save, record_service,
 };
 use contrail_spool::{Address, Login, Spool, Succession, recording_store};
 use futures::future::join_all;
@@ -94,27 +95,39 @@ impl Destination {
     }
 
     /// Records live or piped traffic. It goes to a disk first, and goes on whatever becomes of that.
+    /// It fails in the end if the guest was a live service, and has crashed.
     pub(crate) async fn record_unrepeatable(
         &self,
         run: &Run<'_>,
-        traffic: Box<dyn Traffic>,
+        mut traffic: Box<dyn Traffic>,
         spools: &SpoolRoot,
         signals: &Signals,
     ) -> anyhow::Result<()> {
-        let Some(path) = &self.out else {
-            let id = self.record_through_spool(run, traffic, &spools.path()?, signals).await;
+        let is_service = traffic.real_time().is_some();
+        let (recording, name) = if let Some(path) = &self.out {
+            let recording = run.record_into_folder(path, traffic).await;
             finish_saying(signals).await;
-            return match self.json {
-                true => {
-                    let (id, client) = (id?, self.cluster.client()?);
-                    self.describe(&Recording::open(client.recording_store(id)).await?).await
-                }
-                false => output::line(id?),
-            };
+            let recording = recording?;
+            self.describe(&recording).await?;
+            let folder = last_part(path).display().to_string();
+            (recording, folder)
+        } else {
+            let recording = self.record_through_spool(run, traffic, &spools.path()?, signals).await;
+            finish_saying(signals).await;
+            let recording = recording?;
+            let id = recording.id();
+            if self.json {
+                let store = self.cluster.client()?.recording_store(id);
+                self.describe(&Recording::open(store).await?).await?;
+            } else {
+                output::line(id)?;
+            }
+            (recording, id.to_string())
         };
-        let recording = run.record_into_folder(path, traffic).await;
-        finish_saying(signals).await;
-        self.describe(&recording?).await
+        if is_service && crash_of(&recording).is_some() {
+            bail!("the guest crashed. Its run is saved, and `contrail info {name}` shows where");
+        }
+        Ok(())
     }
 
     async fn record_through_spool(
@@ -123,7 +136,7 @@ impl Destination {
         mut traffic: Box<dyn Traffic>,
         root: &Path,
         signals: &Signals,
-    ) -> anyhow::Result<RecordingId> {
+    ) -> anyhow::Result<Recording> {
         let login = self.cluster.login()?;
         // Leftovers may be what has filled the disk, so they are sent even if no spool can be made.
         let leftovers = Leftovers::start(root, login.clone());
@@ -143,7 +156,10 @@ impl Destination {
             // A service that has crashed is started again only once this process has gone.
             signals.exit_soon.cancel();
         }
-        let id = outcome.map(|recording| recording.id());
+        // The upload may never end, and an ID says nothing of how its run did.
+        if let Some(recording) = outcome.as_ref().ok().filter(|_| is_service) {
+            mention_bad_end(recording);
+        }
         let mut sent = Ok(());
         let finish = async |spooling: anyhow::Result<Spooling>| spooling?.finish(signals).await;
         for outcome in join_all(spools.finish().await.into_iter().map(finish)).await {
@@ -155,10 +171,10 @@ impl Destination {
         if sent.is_ok() {
             leftovers.finish(signals).await?;
         }
-        if let (Err(error), Err(_)) = (&id, &sent) {
+        if let (Err(error), Err(_)) = (&outcome, &sent) {
             say_later(format!("warning: {error}"));
         }
-        sent.and(id.map_err(|error| failure(error, root.display())))
+        sent.and(outcome.map_err(|error| failure(error, root.display())))
     }
 
     fn prepare_spool(
@@ -326,6 +342,25 @@ impl Run<'_> {
 
 fn take(folder: &OpenFolder) -> Option<(RecordingFolder, Pulse)> {
     folder.lock().expect("no holder panics").take()
+}
+
+/// A guest that had to be stopped also ends in a fault, but it has not crashed.
+fn crash_of(recording: &Recording) -> Option<Fault> {
+    contrail_views::fault_of(recording).filter(|fault| *fault != Fault::Stopped)
+}
+
+fn mention_bad_end(recording: &Recording) {
+    if let Some(fault) = crash_of(recording) {
+        say_later(format!("THE GUEST CRASHED, with a fault: {fault}."));
+    } else if let End::Exit { code: code @ 1.. } = recording.end() {
+        say_later(format!("warning: the guest exited with code {code}"));
+    }
+}
+
+/// The folder of the recording in which a service's run ended.
+fn last_part(first: &Path) -> PathBuf {
+    let parts = (2..).map(|number| first.join(format!("{PART_PREFIX}{number}")));
+    parts.take_while(|part| part.is_dir()).last().unwrap_or_else(|| first.into())
 }
 
 fn mention_sequel(place: String) {

@@ -192,6 +192,7 @@ fn print_with(
         words.extend(recording.labels.iter().map(|(key, value)| format!("{key}={value}")));
         words.extend(recording.held.then(|| "(held)".into()));
         words.extend((recording.facts.end == "cut_short").then(|| "(growing or cut short)".into()));
+        words.extend((recording.facts.end == "fault").then(|| "(ended in a fault)".into()));
         let is_news = |follower: &&Follower| {
             follower.claim == recording.claim
                 && (follower.node.is_some()

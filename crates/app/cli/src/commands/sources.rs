@@ -10,7 +10,7 @@ use indicatif::HumanCount;
 use crate::{
     crash,
     exit::bad_input,
-    influence::{self, State, expect_a_fault},
+    influence::{self, State},
     listing::times_between,
     sandbox::Sandbox,
     target::Target,
@@ -65,7 +65,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn at_the_fault(target: &Target, sandbox: Sandbox<'_>) -> anyhow::Result<State> {
-    expect_a_fault(sandbox.recording)?;
+    target.expect_a_fault().await?;
     let crash = sandbox.crash().await?.context("the replay did not end in the fault")?;
     let registers: Vec<Range> =
         crash.operands.iter().map(|one| Range::only(one.number.into())).collect();

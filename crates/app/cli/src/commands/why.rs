@@ -12,7 +12,7 @@ use crate::{
     advice::POLICY_HELP,
     decisions::{self, Question},
     exit::bad_input,
-    influence::{expect_a_fault, first_selected},
+    influence::first_selected,
     listing::{Entry, Filter, Style},
     local::{Allowance, Local},
     output,
@@ -77,7 +77,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let recording = target.open().await?;
     let reply = output.map(|number| event(&recording, Side::Outputs, number)).transpose()?;
     if reply.is_none() {
-        expect_a_fault(&recording)?;
+        target.expect_a_fault().await?;
     }
     let last = reply.map_or(recording.facts().instructions, |reply| reply.instruction).0;
     let only = |input: Option<Event>| input.map_or(Request::Absent, Request::One);

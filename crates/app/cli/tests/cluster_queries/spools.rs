@@ -96,6 +96,28 @@ async fn the_next_recorder_sends_what_killed_ones_served_during_an_outage() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_crash_is_told_and_listed_and_can_be_found_after_the_restart() {
+    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    let folder = folder.path();
+    fs::write(folder.join("crash.elf"), contrail_testkit::glutton_elf(1)).unwrap();
+    let mut recorder = Command::new(PROGRAM);
+    recorder.args("record crash.elf --listen 127.0.0.1:0 --upload shop --spool spool".split(' '));
+    recorder.current_dir(folder).env("CONTRAIL_CLUSTER", site.cluster.client_file());
+    let crashed = recorder.output().await.unwrap();
+    let said = String::from_utf8_lossy(&crashed.stderr);
+    assert!(!crashed.status.success() && said.contains("THE GUEST CRASHED"), "{said}");
+
+    let mut second = Recorder::start(&site, folder, "--upload shop").await;
+    second.talk(1).await;
+    second.is_saved(&site, "shop").await;
+    let is_listed = async || site.ok("recordings", "").await.contains("(ended in a fault)");
+    eventually("the crashed run is listed", is_listed).await;
+    for command in ["why shop --fault", "sources shop --fault"] {
+        assert_refused(&site, command, "ask about shop~").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_refused_spool_stays_and_goes_only_to_its_own_cluster_as_its_own_user() {
     let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
     let (folder, token) = (folder.path(), site.token_for("alice").await);

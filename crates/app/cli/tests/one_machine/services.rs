@@ -358,7 +358,17 @@ fn the_recorder_of_a_crashed_service_exits_though_its_cluster_is_away() {
     folder.write("crash.elf", contrail_testkit::glutton_elf(1));
     let options = format!("--listen 127.0.0.1:0 {UPLOAD}");
     let mut recorder = Recorder::start(&folder, "cp crash.elf echo.elf; exec", &options);
+    recorder.says("THE GUEST CRASHED");
     assert_eq!(recorder.status(), Some(LEFT_IN_SPOOL));
+}
+
+#[test]
+fn the_recorder_of_a_crashed_service_saves_its_run_and_fails() {
+    let folder = Folder::new();
+    folder.write("crash.elf", contrail_testkit::glutton_elf(1));
+    let record = "contrail record crash.elf --listen 127.0.0.1:0 --out rec";
+    folder.fails(record, 1, &["the guest crashed", "`contrail info rec`"]);
+    assert_eq!(folder.json("contrail info rec --json")["end"], "fault");
 }
 
 #[test]
