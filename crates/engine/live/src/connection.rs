@@ -29,8 +29,6 @@ pub(crate) struct Connection {
     /// Whether it is in line to be served.
     pub(crate) is_queued: bool,
     may_have_input: bool,
-    /// The peer has hung up, so no further event will say that its last bytes are followed by an end.
-    has_hung_up: bool,
     pub(crate) input_has_ended: bool,
     pub(crate) is_paused: bool,
     /// The guest has sent nothing since the peer's last bytes.
@@ -98,7 +96,6 @@ impl Connection {
             origin,
             is_queued: false,
             may_have_input: false,
-            has_hung_up: false,
             input_has_ended: false,
             is_paused: false,
             is_unanswered: false,
@@ -119,8 +116,7 @@ impl Connection {
     }
 
     pub(crate) fn note(&mut self, event: &Event) {
-        self.has_hung_up |= event.is_read_closed() || event.is_error();
-        self.may_have_input |= event.is_readable() || self.has_hung_up;
+        self.may_have_input |= event.is_readable() || event.is_read_closed() || event.is_error();
         if event.is_error()
             && let Ok(Some(error)) = self.socket.take_error()
         {
@@ -201,27 +197,34 @@ impl Connection {
 
     /// `None` if nothing has come, or if the input has ended in a failure.
     pub(crate) fn read<'a>(&mut self, buffer: &'a mut [u8]) -> Option<Input<'a>> {
-        match self.socket.read(buffer) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.may_have_input = false,
-            Err(error) => {
-                self.fail(error.kind());
-                self.input_has_ended = true;
-            }
-            Ok(0) => {
-                self.input_has_ended = true;
-                // Linux tells of a failure once, and reads give 0 from then on. It says `BrokenPipe`
-                // for a reset that came after a clean end.
-                let is_clean = matches!(self.failure, None | Some(ErrorKind::BrokenPipe));
-                return is_clean.then_some(Input::CleanEnd);
-            }
-            Ok(count) => {
-                // A short read has emptied the socket, so a second call would be wasted.
-                self.may_have_input = count == buffer.len() || self.has_hung_up;
-                self.is_unanswered = true;
-                return Some(Input::Bytes(&buffer[..count]));
+        // Only `WouldBlock` shows that the socket is empty. A read also stops short at urgent data,
+        // and Linux raises no further event for the rest.
+        let mut length = 0;
+        while length < buffer.len() {
+            match self.socket.read(&mut buffer[length..]) {
+                Ok(count @ 1..) => length += count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.may_have_input = false;
+                    break;
+                }
+                outcome => {
+                    if let Err(error) = &outcome {
+                        self.fail(error.kind());
+                    }
+                    // The next call finds the end again, once the guest has had these bytes.
+                    if length > 0 {
+                        break;
+                    }
+                    self.input_has_ended = true;
+                    // Linux tells of a failure once, and reads give 0 from then on. It says
+                    // `BrokenPipe` for a reset that came after a clean end.
+                    let is_clean = matches!(self.failure, None | Some(ErrorKind::BrokenPipe));
+                    return (outcome.is_ok() && is_clean).then_some(Input::CleanEnd);
+                }
             }
         }
-        None
+        self.is_unanswered |= length > 0;
+        (length > 0).then_some(Input::Bytes(&buffer[..length]))
     }
 
     pub(crate) fn has_unsent(&self) -> bool {
@@ -337,7 +340,7 @@ impl Connection {
     fn fail(&mut self, reason: ErrorKind) {
         self.failure.get_or_insert(reason);
         self.unsent = VecDeque::new();
-        (self.may_have_input, self.has_hung_up) = (true, true);
+        self.may_have_input = true;
     }
 }
 

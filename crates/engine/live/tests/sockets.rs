@@ -100,6 +100,20 @@ fn messages_reach_the_guest_in_the_order_of_their_arrival() {
 }
 
 #[test]
+fn the_bytes_after_urgent_data_reach_the_guest_though_no_more_follow() {
+    let (mut bridge, address) = listening(CancellationToken::new());
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_nodelay(true).unwrap();
+    rustix::net::send(&socket, b"before!", rustix::net::SendFlags::OOB).unwrap();
+    socket.write_all(b" after").unwrap();
+    let mut received = Vec::<u8>::new();
+    while received != b"before after" {
+        assert!(bridge.wait_until(Instant::now() + Duration::from_secs(60)), "{received:?}");
+        received.extend(bridge.receive(&Cpu::default(), 99).unwrap().unwrap().bytes);
+    }
+}
+
+#[test]
 fn a_stall_of_the_recorder_does_not_use_up_the_guests_time_to_exit() {
     let (stop, began) = (CancellationToken::new(), Instant::now());
     let (mut bridge, _) = listening(stop.clone());

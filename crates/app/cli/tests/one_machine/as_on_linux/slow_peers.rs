@@ -293,6 +293,30 @@ fn a_recorder_saves_and_stops_while_nobody_reads_what_its_guest_prints_for_ever(
 }
 
 #[test]
+fn a_recorder_saves_and_stops_while_its_terminal_has_stalled() {
+    let Program { folder } = Program::build(
+        r#"static void run(void) {
+            for (int i = 0;; i++) write(1, block, sprintf(block, "%2999d\n", i));
+        }"#,
+    );
+    let script = r#"
+import os, pty, subprocess
+reader, terminal = pty.openpty()
+command = "record guest.elf --listen 127.0.0.1:0 --stdio --out rec --checkpoint-every 1s -- 1"
+streams = dict(stdout=terminal, stderr=subprocess.PIPE)
+recorder = subprocess.Popen(["timeout", "-s", "KILL", "120", os.environ["PROGRAM"], *command.split()], **streams)
+with open(reader, closefd=False) as lines:
+    assert all(int(lines.readline()) == number for number in range(100))
+assert any(b"Saved the" in line for line in recorder.stderr)
+recorder.terminate()
+recorder.stderr.read()
+assert recorder.wait() == 0
+"#;
+    folder.write("stall.py", script);
+    folder.ok("python3 stall.py && contrail replay rec");
+}
+
+#[test]
 fn a_reply_that_a_killed_recorder_still_held_ends_in_a_reset() {
     // Only a program that goes round the kit's kernel can send more than the socket has room for.
     let source = r#"void contrail_send(const void *, unsigned, unsigned);
