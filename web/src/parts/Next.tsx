@@ -11,6 +11,7 @@ import {
   type Term,
 } from "../api/question";
 import { type Applied, type Apply, windowOf } from "../recording/fields";
+import { endIn } from "../recording/filter";
 import { counted } from "../words";
 import { useAsk } from "./Asking";
 import { Problem } from "./Notice";
@@ -124,10 +125,10 @@ type ComparedProps = Props & { sources: Term[]; apply?: Apply };
 export function ComparedButton({ id, number, policy, sources, apply }: ComparedProps) {
   const ask = useAsk();
   const search = useMutation({
-    async mutationFn({ id, settings }: Applied) {
+    async mutationFn({ id, clockLead, settings }: Applied) {
       const [input, { first_instruction, last_instruction }] = await Promise.all([
         readInput(id, number),
-        windowOf(id, whole(settings.from), whole(settings.to)),
+        windowOf(id, whole(settings.from), endIn(settings, clockLead)),
       ]);
       const [arrival, from] = [BigInt(input.instruction), BigInt(first_instruction)];
       const [first, last] = [arrival > from ? arrival : from, BigInt(last_instruction)];
@@ -136,7 +137,7 @@ export function ComparedButton({ id, number, policy, sources, apply }: ComparedP
     onSuccess: (range, { id }) => range && ask(id, aboutBranches(range, policy, sources)),
   });
   const submit = async () => {
-    const applied = apply ? await apply() : { id, settings: {} };
+    const applied = apply ? await apply() : { id, clockLead: "0", settings: {} };
     if (applied) search.mutate(applied);
   };
   return (

@@ -43,7 +43,8 @@ function InView({ id, policy, hasCrashed }: { id: string; policy: Policy; hasCra
   const hasPeer = draft.peer.trim() !== "";
   const askAbout = async (side: Side) => {
     const applied = await apply();
-    if (applied) ask(applied.id, aboutEvents(side, termIn(applied.settings), policy));
+    if (!applied) return;
+    ask(applied.id, aboutEvents(side, termIn(applied.settings, applied.clockLead), policy));
   };
   return (
     <>

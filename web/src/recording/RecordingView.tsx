@@ -102,6 +102,8 @@ function Opened({ recording, later }: { recording: Recording; later?: Recording 
           UTC · {rough(facts.instructions)} instructions · {counted(facts.inputs, "input")} ·{" "}
           {counted(facts.outputs, "output")}
           {facts.end === "fault" && " · ended in a fault"}
+          {facts.clock_lead &&
+            ` · its clock was set back, so filters by time end ${Math.ceil(Number(facts.clock_lead) / 1e9)} s later`}
         </p>
       </div>
       {successor && <Replaced by={successor} />}

@@ -10,7 +10,7 @@ import { channelsIn } from "./filter";
 export type Draft = Record<"text" | "channel" | "peer" | "from" | "to", string>;
 
 /** The recording's newest length, and the settings that the fields stand for. */
-export type Applied = { id: string; settings: Settings };
+export type Applied = { id: string; clockLead: string; settings: Settings };
 
 /** Searches for what the fields say. It gives nothing if they have a mistake, which it shows. */
 export type Apply = (changes?: Settings) => Promise<Applied | undefined>;
@@ -54,7 +54,11 @@ export function SearchFields({ recording, refresh, children }: Props) {
       const { moment } = clockOf(newest);
       return `No time is left to search. The run goes from ${moment(first)} to ${moment(last)}.`;
     }
-    return { id: newest.id, settings: { ...draft, from: times.from ?? "", to: times.to ?? "" } };
+    return {
+      id: newest.id,
+      clockLead: newest.facts.clock_lead ?? "0",
+      settings: { ...draft, from: times.from ?? "", to: times.to ?? "" },
+    };
   };
   const apply: Apply = async (changes) => {
     const applied = await read().catch((thrown) => `${capitalized(failureOf(thrown).message)}.`);

@@ -53,8 +53,14 @@ export function searchIn(settings: Settings) {
   };
 }
 
-export function termIn(settings: Settings): Term {
-  const [from, to] = [whole(settings.from), whole(settings.to)];
+/** The server takes this time as it is, so it has the lead that the server adds to a search. */
+export function endIn(settings: Settings, clockLead: string) {
+  const asked = whole(settings.to);
+  return asked && String(BigInt(asked) + BigInt(clockLead));
+}
+
+export function termIn(settings: Settings, clockLead: string): Term {
+  const [from, to] = [whole(settings.from), endIn(settings, clockLead)];
   const time: Term["time"] = from || to ? [from ?? "0", to ?? UNBOUNDED] : undefined;
   return { time, channels: channelsIn(settings.channel) };
 }

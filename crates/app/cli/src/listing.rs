@@ -113,7 +113,16 @@ impl Filter {
     }
 
     pub(crate) async fn term(&self, recording: &Recording) -> anyhow::Result<Term> {
+        let clock_lead = recording.facts().clock_lead;
+        if self.to.is_some() && clock_lead > 0 {
+            say!(
+                "The recorder's clock was set back, so some events have a time that is up to {:.3?} too \
+                 late. --to reaches that much further.",
+                std::time::Duration::from_nanos(clock_lead)
+            );
+        }
         let time = times_between(self.from, self.to, recording).await?;
+        let time = contrail_api::with_clock_lead(time, clock_lead);
         Ok(Term { channels: self.channel.unwrap_or(Range::ALL), time, ..Term::EVERYTHING })
     }
 }

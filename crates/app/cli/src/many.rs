@@ -35,7 +35,7 @@ pub(crate) struct Labels {
 pub(crate) enum Run {
     Folder(PathBuf),
     /// The ID is empty if the run has saved nothing.
-    OnCluster(Client, RecordingName, KnownSpan),
+    OnCluster(Client, Box<RecordingName>, KnownSpan),
 }
 
 impl Labels {
@@ -105,7 +105,7 @@ pub(crate) async fn on_cluster(
         let present = present.get_or_insert_with(|| Present::new(now, &spans));
         if Instant::now() >= deadline || !present.must_wait_for(&spans, filter.times().last) {
             keep_lengths(client, runs.iter().map(|(name, _)| name)).await;
-            let run = |(name, span)| Run::OnCluster(client.clone(), name, span);
+            let run = |(name, span)| Run::OnCluster(client.clone(), Box::new(name), span);
             return Ok((runs.into_iter().map(run).collect(), present.time_for(&spans)));
         }
         sleep(SAVES_POLL_PERIOD).await;

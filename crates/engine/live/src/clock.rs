@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use contrail_machine::Time;
+use contrail_recording::MAX_CLOCK_LEAD;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A smaller change of the wall clock's lead is not told.
@@ -12,7 +13,7 @@ const SECOND: i64 = 1_000_000_000;
 /// wrong, and most steps are corrections.
 const DOUBT: i64 = 3 * SECOND;
 /// Beyond this, wrong times are worse than a new recording, in which no answer has earlier sources.
-const LONGEST_STANDSTILL: i64 = 60 * SECOND;
+const LONGEST_STANDSTILL: i64 = MAX_CLOCK_LEAD as i64;
 
 #[derive(Debug)]
 pub(crate) struct Clock {
@@ -38,8 +39,12 @@ struct EventClock {
     doubted_since: Option<i64>,
     /// The time that is believed.
     now: i64,
+    /// What the wall clock last read, whether or not that is believed.
+    wall: i64,
     /// That of the last event.
     latest: i64,
+    /// The most by which an event has been ahead of the wall clock.
+    largest_lead: i64,
     /// The greatest that `latest` has been, if it was ever set back.
     peak: Option<i64>,
 }
@@ -77,6 +82,11 @@ impl Clock {
     pub(crate) fn set_back(&mut self) -> bool {
         self.look();
         self.events.set_back()
+    }
+
+    /// The most nanoseconds by which an event's time has been ahead of the wall clock.
+    pub(crate) fn largest_lead(&self) -> u64 {
+        self.events.largest_lead as u64
     }
 
     /// The latest time that any event has had, once that may differ from the newest event's.
@@ -118,12 +128,16 @@ impl EventClock {
             *boot_time += step;
             self.doubted_since = None;
         }
-        self.now = *boot_time + uptime;
+        (self.now, self.wall) = (*boot_time + uptime, wall);
         (is_large && is_believed).then_some(step)
     }
 
     fn stamp(&mut self) -> i64 {
         self.latest = self.latest.max(self.now);
+        // A larger step is either undone within seconds, or ends the recording.
+        if let lead @ ..=LONGEST_STANDSTILL = self.latest - self.wall {
+            self.largest_lead = self.largest_lead.max(lead);
+        }
         self.latest
     }
 
@@ -173,10 +187,15 @@ mod tests {
     }
 
     #[test]
-    fn events_follow_a_short_step_back() {
-        let [.., soon, later] = event_times([(0, 1000), (1, 971), (5, 975), (40, 1010)]);
-        assert_eq!(later, 1010);
-        contrail_testkit::open_bug("D1", "stands still", || assert_eq!(soon, 975, "stands still"));
+    fn events_stand_still_after_a_short_step_back_and_their_lead_is_known() {
+        let mut clock = EventClock::default();
+        let times = [(0, 1000), (1, 971), (5, 975), (40, 1010)].map(|(uptime, wall)| {
+            clock.advance(uptime * SECOND, wall * SECOND);
+            let time = clock.stamp();
+            assert!((wall * SECOND..=wall * SECOND + clock.largest_lead).contains(&time));
+            time / SECOND
+        });
+        assert_eq!((times, clock.largest_lead), ([1000, 1001, 1001, 1010], 30 * SECOND));
     }
 
     #[test]

@@ -477,6 +477,10 @@ impl Traffic for Bridge {
         self.clock.set_back()
     }
 
+    fn clock_lead(&self) -> u64 {
+        self.clock.largest_lead()
+    }
+
     fn rouse(&mut self) {
         self.clock.repeats_lead = true;
     }

@@ -15,7 +15,7 @@ use crate::{
     Chunk, Error, MANIFEST_NAME, Manifest, Message, Options, Recording, RecordingId, Replay, Side,
     TrafficReader, TrafficWriter,
     index::{Block, IndexWriter, Summary},
-    manifest::{Contents, FORMAT_VERSION, Log, seal},
+    manifest::{Contents, Log, VERSION_WITHOUT_LEAD, seal},
     record,
     storage::Storage,
     stream::{Piece, Stream},
@@ -341,7 +341,7 @@ fn no_mutation_of_any_part_makes_a_reader_panic() {
         if seed % 7 > 1 {
             mutate(&mut body, random);
         }
-        let outcome = forger.open(seal(FORMAT_VERSION, &body)).and_then(|recording| {
+        let outcome = forger.open(seal(VERSION_WITHOUT_LEAD, &body)).and_then(|recording| {
             let selector = random_query(seed, &guest.history()).sources;
             let at =
                 InstructionCount(random.random_range(0..1000)).min(recording.facts().instructions);
@@ -356,6 +356,20 @@ fn no_mutation_of_any_part_makes_a_reader_panic() {
         refused += u32::from(outcome.is_err());
     }
     assert!(refused > 2700, "only {refused} were refused");
+}
+
+#[test]
+fn a_length_whose_clock_has_a_lead_continues_those_with_less_of_one() {
+    let mut contents = Forger::new(&echo()).contents;
+    (contents.end, contents.instructions.0) = (End::Fault(Fault::CutShort), 5000);
+    let parse = |clock_lead| Manifest::parse(&Contents { clock_lead, ..contents.clone() }.encode());
+    let later = parse(30).unwrap();
+    for (clock_lead, version) in [(0, 3), (7, 4), (30, 4)] {
+        let earlier = parse(clock_lead).unwrap();
+        assert_eq!((earlier.facts().clock_lead, earlier.version), (clock_lead, version));
+        assert_eq!(later.truncated(&earlier.prefix().unwrap()).unwrap(), earlier.stored()[..]);
+    }
+    assert!(parse(crate::MAX_CLOCK_LEAD + 1).is_err());
 }
 
 /// Summaries of the longer length serve the shorter, so it must not change how that one replays.

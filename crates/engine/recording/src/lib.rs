@@ -59,7 +59,9 @@ pub use legend::{
     FIRST_FILE_CHANNEL, LONGEST_FILE_BY_LINES, Legend, OwnAddresses,
 };
 pub use lineage::Lineage;
-pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, Sizes};
+pub use manifest::{
+    Ending, Facts, MANIFEST_NAME, MAX_CLOCK_LEAD, MAX_MANIFEST_BYTES, Manifest, Sizes,
+};
 pub use maps::WriteMaps;
 pub use needle::{Expression, Matching, Needle, regular_expression};
 pub use prefix::Prefix;

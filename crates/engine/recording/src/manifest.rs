@@ -21,7 +21,9 @@ pub const MANIFEST_NAME: &str = "manifest";
 /// Enough to name several terabytes of chunks.
 pub const MAX_MANIFEST_BYTES: u64 = 32 << 20;
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 256 << 20;
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
+/// Version 4 adds only the clock's lead, so a recording with no lead keeps this version, and its ID.
+pub(crate) const VERSION_WITHOUT_LEAD: u32 = 3;
 /// Earlier versions end before the list of maps.
 pub(crate) const FIRST_VERSION_WITH_MAPS: u32 = 3;
 /// In version 1 a delta may also leave out a page that was first written with zeros.
@@ -35,6 +37,8 @@ pub(crate) const MAX_INSTRUCTIONS: u64 = 1 << 56;
 /// A run must store a checkpoint for each this many instructions that it claims, so work that is
 /// planned by the instruction is bounded by what is stored.
 pub(crate) const MAX_CHECKPOINT_GAP: u64 = 1 << 35;
+/// In nanoseconds. A recorder whose events would lead the clock by more begins a new recording.
+pub const MAX_CLOCK_LEAD: u64 = 60_000_000_000;
 /// Twice as many as any cadence makes.
 const MAX_CHECKPOINTS: usize = 1 << 19;
 const IMPOSSIBLE_CHUNK: &str = "names a chunk of an impossible size";
@@ -59,6 +63,10 @@ pub struct Facts {
     /// In lower-case hexadecimal.
     pub output_sha256: String,
     pub end: Ending,
+    /// The most nanoseconds by which an event's time is later than the host's clock was. Times never
+    /// decrease, so that happens after the clock is set back. A filter by time must end this much later.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub clock_lead: u64,
     /// The counts and the hash above include what lies before it.
     #[serde(default, skip_serializing_if = "Start::is_zero")]
     pub start: Start,
@@ -101,6 +109,8 @@ pub(crate) struct Contents {
     pub(crate) inputs: Log,
     pub(crate) outputs: Log,
     pub(crate) maps: Maps,
+    #[serde(skip_serializing_if = "is_zero")]
+    pub(crate) clock_lead: u64,
     #[serde(skip_serializing_if = "Start::is_zero")]
     pub(crate) start: Start,
 }
@@ -127,6 +137,7 @@ pub(crate) struct StoredContents {
     pub(crate) outputs: StoredLog,
     pub(crate) map_instructions: u64,
     pub(crate) tiles: StoredList<Tile>,
+    pub(crate) clock_lead: u64,
     pub(crate) start: Start,
 }
 
@@ -259,6 +270,7 @@ impl Manifest {
                 instructions: stored.map_instructions,
                 tiles: stored.tiles.iter().collect(),
             },
+            clock_lead: stored.clock_lead,
             start: stored.start,
         }
     }
@@ -281,7 +293,8 @@ impl std::fmt::Debug for Manifest {
 
 impl Contents {
     pub(crate) fn encode(&self) -> Vec<u8> {
-        seal(FORMAT_VERSION, &postcard::to_stdvec(self).expect("numbers always encode"))
+        let version = if self.clock_lead > 0 { FORMAT_VERSION } else { VERSION_WITHOUT_LEAD };
+        seal(version, &postcard::to_stdvec(self).expect("numbers always encode"))
     }
 
     pub(crate) fn log(&self, side: Side) -> &Log {
@@ -319,6 +332,10 @@ impl StoredContents {
             outputs: StoredLog::decode(&mut decoder)?,
             map_instructions: if has_maps { decoder.value()? } else { 0 },
             tiles: if has_maps { decoder.list(|_| ())? } else { decoder.absent_list() },
+            clock_lead: match version > VERSION_WITHOUT_LEAD {
+                true => decoder.value().filter(|lead| (1..=MAX_CLOCK_LEAD).contains(lead))?,
+                false => 0,
+            },
             start: Start::default(),
         };
         if has_maps && !decoder.is_at_end() {
@@ -388,6 +405,7 @@ impl StoredContents {
                 End::Fault(Fault::CutShort) => Ending::CutShort,
                 End::Fault(_) => Ending::Fault,
             },
+            clock_lead: self.clock_lead,
             start: self.start,
         }
     }
@@ -514,6 +532,10 @@ impl StoredLog {
 /// Puts the header before an encoded [`Contents`], and the checksum after it.
 pub(crate) fn seal(version: u32, body: &[u8]) -> Vec<u8> {
     [MAGIC, &version.to_le_bytes()[..], body, blake3::hash(body).as_bytes()].concat()
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 fn require(condition: bool, problem: &'static str) -> Result<(), &'static str> {

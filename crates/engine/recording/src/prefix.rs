@@ -17,7 +17,7 @@ use crate::{
     Chunk, ChunkSet, Error, Manifest, RecordingId, Start,
     checkpoint::Checkpoint,
     index::Block,
-    manifest::{FIRST_VERSION_WITH_MAPS, MAGIC, StoredContents, StoredLog},
+    manifest::{FIRST_VERSION_WITH_MAPS, MAGIC, StoredContents, StoredLog, VERSION_WITHOUT_LEAD},
     maps::Tile,
     state_hash::StateHash,
     storage::Storage,
@@ -41,6 +41,8 @@ pub struct Prefix {
     logs: [[usize; 2]; 2],
     #[serde(default, skip_serializing_if = "is_zero")]
     map_tiles: usize,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    clock_lead: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     tail: Option<Box<Tail>>,
     /// Whether the copies in its tail have [stamps](crate::Stamp).
@@ -64,6 +66,8 @@ struct Truncated<'a> {
     map_instructions: u64,
     #[serde(skip)]
     tiles: Shortened<'a, Tile>,
+    #[serde(skip)]
+    clock_lead: u64,
     #[serde(skip)]
     start: Start,
 }
@@ -104,6 +108,7 @@ impl Prefix {
             checkpoints: contents.checkpoints.len(),
             logs: [&contents.inputs, &contents.outputs].map(counts),
             map_tiles: contents.tiles.len(),
+            clock_lead: contents.clock_lead,
             has_stamped_tail: tail.is_some() && version >= FIRST_VERSION_WITH_MAPS,
             tail,
         })
@@ -220,6 +225,7 @@ impl StoredContents {
             logs: [log(0)?, log(1)?],
             map_instructions: self.map_instructions,
             tiles: self.tiles.shortened(prefix.map_tiles, None)?,
+            clock_lead: prefix.clock_lead,
             start: self.start,
         })
     }
@@ -233,6 +239,8 @@ impl Truncated<'_> {
 
     /// Writes what `seal` would give, a little at a time.
     fn write<W: Write>(&self, version: u32, mut writer: W) -> io::Result<W> {
+        // A later length may have a lead that this one lacks.
+        let version = if self.clock_lead > 0 { version } else { version.min(VERSION_WITHOUT_LEAD) };
         writer.write_all(MAGIC)?;
         writer.write_all(&version.to_le_bytes())?;
         let body = BufWriter::new(Hashing(blake3::Hasher::new(), writer));
@@ -240,6 +248,9 @@ impl Truncated<'_> {
         if version >= FIRST_VERSION_WITH_MAPS {
             let maps = (self.map_instructions, &self.tiles);
             body = postcard::to_io(&maps, body).map_err(io::Error::other)?;
+        }
+        if self.clock_lead > 0 {
+            body = postcard::to_io(&self.clock_lead, body).map_err(io::Error::other)?;
         }
         if !self.start.is_zero() {
             body = postcard::to_io(&self.start, body).map_err(io::Error::other)?;
@@ -251,8 +262,8 @@ impl Truncated<'_> {
     }
 }
 
-fn is_zero(count: &usize) -> bool {
-    *count == 0
+fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
+    *number == T::default()
 }
 
 impl<W: Write> Write for Hashing<W> {

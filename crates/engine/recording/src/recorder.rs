@@ -612,6 +612,7 @@ impl<'a> Recorder<'a> {
             inputs,
             outputs,
             maps,
+            clock_lead: self.world.calls.traffic.clock_lead(),
             start: self.start,
         }
     }

@@ -57,6 +57,12 @@ pub trait Traffic {
         false
     }
 
+    /// The most nanoseconds by which `real_time` has been ahead of the host's clock, up to
+    /// [`MAX_CLOCK_LEAD`](crate::MAX_CLOCK_LEAD).
+    fn clock_lead(&self) -> u64 {
+        0
+    }
+
     /// Gives a waiting guest a message that changes nothing, if there is such a one.
     fn rouse(&mut self) {}
 

@@ -33,6 +33,8 @@ pub struct KnownSpan {
     /// The rest of its life, if that ends only because a later run took the name. The two may serve side
     /// by side, as in a rolling deployment.
     pub replaced: Option<Range>,
+    /// The most nanoseconds by which an event's time is too late, since the clock was set back.
+    pub clock_lead: u64,
 }
 
 /// What is known of a run beyond its recording, in nanoseconds since 1970.
@@ -78,7 +80,8 @@ impl KnownSpan {
         let events = recording.time_span().await?;
         let events = events.map(|(first, last)| Range { first: first.0, last: last.0 });
         let lacks = [!recording.start().is_zero(), recording.facts().end == Ending::CutShort];
-        Ok(KnownSpan::new(events, lacks, lifetime))
+        let clock_lead = recording.facts().clock_lead;
+        Ok(KnownSpan { clock_lead, ..KnownSpan::new(events, lacks, lifetime) })
     }
 
     /// `claim` is at its freshest length. `all` has every claim that the user may read, whatever was chosen.
@@ -86,12 +89,19 @@ impl KnownSpan {
         let events = claim.first_time.zip(claim.last_time);
         let events = events.map(|(Big(first), Big(last))| Range { first, last });
         let lacks = [claim.facts.kept_from.is_some(), claim.is_unfinished()];
-        KnownSpan::new(events, lacks, claim.lifetime(all))
+        let clock_lead = claim.facts.clock_lead.unwrap_or_default().0;
+        KnownSpan { clock_lead, ..KnownSpan::new(events, lacks, claim.lifetime(all)) }
     }
 
     /// For a run of these `times` that has saved nothing.
     pub fn of_newcomer(times: Range) -> KnownSpan {
-        KnownSpan { events: Range::only(0), expired: None, unsaved: Some(times), replaced: None }
+        KnownSpan {
+            events: Range::only(0),
+            expired: None,
+            unsaved: Some(times),
+            replaced: None,
+            clock_lead: 0,
+        }
     }
 
     pub fn gaps_in(&self, times: Range) -> Gaps {
@@ -149,6 +159,7 @@ impl KnownSpan {
             }),
             unsaved: lacks_end
                 .then_some(Range { first: saved_until, last: replaced_at.unwrap_or(over_by) }),
+            clock_lead: 0,
             replaced: replaced_at.map(|first| Range { first, last: over_by }),
         }
     }

@@ -51,6 +51,7 @@ pub use recordings::{
     ChunkOptions, ClaimChange, ClaimChoice, ClaimPrecondition, FreshLength, Heartbeat, Idleness,
     KeepAlive, KeptFrom, ManifestOptions, NewUpload, Newcomer, Readers, Rebuild, RecordingFilter,
     RecordingList, RetentionAdvice, RunFacts, SavedRecording, Upload, UploadOptions,
+    with_clock_lead,
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;

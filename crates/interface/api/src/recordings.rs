@@ -122,6 +122,11 @@ impl fmt::Display for KeptFrom {
     }
 }
 
+/// The events' times that cover these `times` of the host's clock, in a run with this `clock_lead`.
+pub fn with_clock_lead(times: Range, clock_lead: u64) -> Range {
+    Range { last: times.last.saturating_add(clock_lead), ..times }
+}
+
 /// Section 5 of the machine's specification.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RunFacts {
@@ -133,6 +138,10 @@ pub struct RunFacts {
     pub output_sha256: String,
     /// `exit`, `fault`, or `cut_short` if the recorder is still running or was killed.
     pub end: String,
+    /// Present if the recorder's clock was set back: the most nanoseconds by which an event's time is
+    /// too late. Searches, flows and a query's written times end this much later, so they miss nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_lead: Option<Big>,
     /// Present if the run's start has expired. The counts and the hash still include that part.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_from: Option<KeptFrom>,
@@ -458,11 +467,13 @@ impl RecordingFilter {
         };
         let last_time = claim.fresh.as_ref().map_or(claim.last_time, |fresh| fresh.last_time);
         let first_time = claim.fresh.as_ref().map_or(claim.first_time, |fresh| fresh.first_time);
+        let facts = claim.fresh.as_ref().map_or(&claim.facts, |fresh| &fresh.facts);
+        let times = with_clock_lead(self.times(), facts.clock_lead.unwrap_or_default().0);
         self.id.as_ref().is_none_or(|digits| claim.id.starts_with(digits))
             && self.of.as_ref().is_none_or(goes_by)
             && self.fits_names_and_labels(&[&claim.name, claim.requested_name()], &claim.labels)
             && self.from.is_none_or(|from| last_time.is_some_and(|last| last.0 >= from.0))
-            && self.to.is_none_or(|to| first_time.is_some_and(|first| first.0 <= to.0))
+            && self.to.is_none_or(|_| first_time.is_some_and(|first| first.0 <= times.last))
     }
 }
 

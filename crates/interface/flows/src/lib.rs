@@ -117,6 +117,15 @@ impl Scope {
         mut start: Service,
         others: impl IntoIterator<Item = Service>,
     ) -> Result<Scope, Error> {
+        // `times` already cover the lead of the start's clock, but not those of the others.
+        let others = Vec::from_iter(others);
+        let lead_at_the_end = |other: &Service| {
+            let end = contrail_api::with_clock_lead(Range::only(times.last), other.clock_lead);
+            let matters = other.recording != start.recording && other.times.overlaps(end);
+            matters.then_some(other.clock_lead)
+        };
+        let lead = others.iter().filter_map(lead_at_the_end).max().unwrap_or_default();
+        let times = contrail_api::with_clock_lead(times, lead);
         let mut scope = Scope {
             direction,
             policy,

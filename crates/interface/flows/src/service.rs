@@ -48,13 +48,16 @@ pub struct Service {
     /// With these, the [`Site`](crate::Site) may open a later length in its place, whose further events are ignored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counts: Option<LengthCounts>,
+    /// See [`KnownSpan::clock_lead`]. A scope takes it into its times, so it is not stored.
+    #[serde(skip)]
+    pub clock_lead: u64,
 }
 
 impl Service {
     /// One that lacks nothing.
     pub fn new(recording: RecordingId, times: Range) -> Service {
         let (can_grow, unsaved, expired, gaps, counts) = Default::default();
-        Service { recording, times, can_grow, unsaved, expired, gaps, counts }
+        Service { recording, times, can_grow, unsaved, expired, gaps, counts, clock_lead: 0 }
     }
 
     /// No event of this length has such a number, or a greater one.
@@ -92,6 +95,7 @@ impl Demand {
         earlier: Option<KnownSpan>,
     ) -> Service {
         let mut service = Service::new(recording, span.events);
+        service.clock_lead = span.clock_lead;
         service.expired = span.expired.map(with_skew);
         if self.direction == Direction::Sources {
             service.gaps.expired_before = span.gaps_in(with_skew(self.reach())).expired_before;
@@ -175,5 +179,18 @@ mod tests {
         let demand = Demand { direction: Direction::Sinks, times: Range::ALL, asked_at: 1000 };
         let service = demand.service(RecordingId([0; 32]), span, None);
         assert_eq!(service.gaps.unsaved_after, Some(Big(2000)));
+    }
+
+    #[test]
+    fn a_flow_ends_later_by_the_lead_of_a_service_that_was_running_at_its_end() {
+        let service = |id, last, clock_lead| Service {
+            clock_lead,
+            ..Service::new(RecordingId([id; 32]), Range { first: 0, last })
+        };
+        let (wanted, others) =
+            (Range { first: 0, last: 100 }, [service(1, 500, 30), service(2, 99, 50)]);
+        let policy = contrail_query::Policy::Table;
+        let scope = crate::Scope::new(Direction::Sinks, policy, wanted, service(0, 500, 0), others);
+        assert_eq!(scope.unwrap().times, Range { first: 0, last: 130 });
     }
 }

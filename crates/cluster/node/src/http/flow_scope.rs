@@ -63,6 +63,7 @@ async fn widen(
     let start = service.describe(token, question.recording).await?;
     let (direction, events) = (asked.direction, KnownSpan::of_claim(&start, &[]).events);
     let times = times_between(asked.from, asked.to, events).map_err(malformed)?;
+    let times = contrail_api::with_clock_lead(times, start.facts.clock_lead.unwrap_or_default().0);
     let demand = Demand { direction, times, asked_at };
     let scope_with = |own, others| {
         Scope::new(direction, question.query.policy, times, own, others).map_err(flow_error)

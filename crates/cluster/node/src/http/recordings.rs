@@ -549,6 +549,7 @@ pub(crate) fn saved(
 
 pub(crate) fn run_facts(facts: Facts) -> RunFacts {
     RunFacts {
+        clock_lead: (facts.clock_lead > 0).then_some(Big(facts.clock_lead)),
         instructions: Big(facts.instructions.0),
         inputs: Big(facts.inputs),
         input_bytes: Big(facts.input_bytes),

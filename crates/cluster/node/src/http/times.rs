@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::HashMap};
 
 use contrail_api::{
     ApiError, Big, ErrorCode, KnownSpan, Lifetime, Moment, SavedRecording, Spec, Token,
-    times_between,
+    times_between, with_clock_lead,
 };
 use contrail_query::{Query, Range};
 use contrail_recording::{Ending, Recording, RecordingId};
@@ -90,7 +90,7 @@ pub(super) async fn parse_query(
     let described = service.describe(token, recording).await?;
     let [first, last] =
         [described.first_time, described.last_time].map(|time| time.unwrap_or_default().0);
-    parse_in_run(&query, Range { first, last })
+    parse_in_run(&query, Range { first, last }, described.facts.clock_lead.unwrap_or_default().0)
 }
 
 /// Each end of a term's `time` that is text and not a number, with its place in its pair. They are
@@ -115,12 +115,12 @@ fn written_times(query: &str) -> Vec<(usize, &str)> {
 
 /// Puts numbers in place of the written times. It edits the text, since a JSON value would hide a
 /// repeated key from the specification's reader.
-fn parse_in_run(query: &str, run: Range) -> Result<Query, ApiError> {
+fn parse_in_run(query: &str, run: Range, clock_lead: u64) -> Result<Query, ApiError> {
     let (mut pieces, mut rest) = (Vec::new(), query);
     for (place, bound) in written_times(query) {
         let moment: Moment =
             serde_json::from_str(bound).and_then(serde_json::from_value).map_err(invalid)?;
-        let times = moment.in_run(run).map_err(invalid)?;
+        let times = with_clock_lead(moment.in_run(run).map_err(invalid)?, clock_lead);
         let time = if place == 0 { times.first } else { times.last };
         let start = bound.as_ptr().addr() - query.as_ptr().addr();
         pieces.push(format!("{time}{}", &rest[start + bound.len()..]));
@@ -140,7 +140,7 @@ mod tests {
 
     fn parse(query: &str) -> Result<Query, ApiError> {
         let time = r#""time": ["00:00:08", "00:00:09"]"#;
-        parse_in_run(&query.replace("TIME", time), Range { first: 0, last: 60_000_000_000 })
+        parse_in_run(&query.replace("TIME", time), Range { first: 0, last: 60_000_000_000 }, 0)
     }
 
     #[test]
@@ -148,6 +148,14 @@ mod tests {
         let query = r#"{"sources": [{TIME}], "sinks": [{"events": ["1", 2], TIME}, {TIME}]}"#;
         let plain = query.replace("TIME", r#""time": [8000000000, 9999999999]"#);
         assert_eq!(parse(query).unwrap(), Spec::parse_text(&plain).unwrap());
+    }
+
+    #[test]
+    fn a_written_time_ends_later_by_the_clocks_lead() {
+        let (run, query) = (Range { first: 0, last: 60 }, r#"{"sinks": [{"time": TIME}]}"#);
+        let written = parse_in_run(&query.replace("TIME", r#"["00:00:08", "00:00:09"]"#), run, 501);
+        let plain = Spec::parse_text(&query.replace("TIME", "[8000000000, 10000000500]"));
+        assert_eq!(written.unwrap(), plain.unwrap());
     }
 
     #[test]

@@ -163,9 +163,10 @@ pub(super) async fn search_one_recording(
     if matching.whole_words {
         filter.needle.use_filters(service.engine().word_filters(recording.id()).await);
     }
+    let times = times_in(&recording, from, to).await?;
     let search = Search {
         sides: side.map_or(vec![Side::Inputs, Side::Outputs], |side| vec![side_of(side)]),
-        times: times_in(&recording, from, to).await?,
+        times: contrail_api::with_clock_lead(times, recording.facts().clock_lead),
         channels,
         filter,
         start: start.unwrap_or_default().0,

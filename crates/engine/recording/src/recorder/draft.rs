@@ -37,6 +37,7 @@ pub(super) struct Draft {
     pub(super) inputs: LogDraft,
     pub(super) outputs: LogDraft,
     pub(super) maps: MapsDraft,
+    pub(super) clock_lead: u64,
     pub(super) start: Start,
 }
 
@@ -166,6 +167,7 @@ impl Draft {
             inputs: self.inputs.wait()?,
             outputs: self.outputs.wait()?,
             maps: self.maps.wait()?,
+            clock_lead: self.clock_lead,
             start: self.start,
         };
         let manifest = Manifest::from_stored(contents.encode().into())?;

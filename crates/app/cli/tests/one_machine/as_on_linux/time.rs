@@ -190,16 +190,43 @@ fn a_step_of_the_hosts_clock_does_not_end_the_next_sleep() {
     assert_eq!(service.seen, ["1 1"]);
 }
 
+/// The wall clock is a day behind once the file `back` exists.
+const SETTABLE_CLOCK: &str = r#"#include <sys/syscall.h>
+    #include <time.h>
+    #include <unistd.h>
+    int clock_gettime(clockid_t clock, struct timespec *time) {
+        int result = syscall(SYS_clock_gettime, clock, time);
+        if (clock == CLOCK_REALTIME && !access("back", F_OK)) time->tv_sec -= 86400;
+        return result;
+    }"#;
+
+#[test]
+fn a_search_by_time_finds_the_events_that_follow_a_short_step_back() {
+    let program = Program::build(
+        r#"static void run(void) { for (say("ready");; say("@")) await_the_test(); }"#,
+    );
+    let mut service = program.recorded_with(&SETTABLE_CLOCK.replace("86400", "50"));
+    service.hear(1);
+    service.await_message("Saved the");
+    let earlier = program.folder.ok("cat rec/manifest | od -An -tu1 -j8 -N1");
+    program.folder.write("back", "");
+    service.await_message("clock was set back");
+    service.go_on();
+    service.hear(1);
+    let by_the_hosts_clock = contrail_api::unix_nanoseconds() - 50_000_000_000;
+    assert_eq!(service.stop(), Some(0));
+
+    let search = format!("contrail events rec --outputs --contains @ --to {by_the_hosts_clock}");
+    let told = program.folder.ok(&format!("{search} 2>&1"));
+    assert!(told.contains("--to reaches that much further"), "{told}");
+    let found = program.folder.json(&format!("{search} --json"));
+    assert_eq!(found["events"].as_array().unwrap().len(), 1);
+    assert_eq!(earlier.trim(), "3", "a recording with no lead keeps its format");
+    program.folder.ok("contrail replay rec");
+}
+
 #[test]
 fn an_idle_service_whose_clock_is_set_far_back_ends_one_recording_and_saves_the_next() {
-    const SETTABLE_CLOCK: &str = r#"#include <sys/syscall.h>
-        #include <time.h>
-        #include <unistd.h>
-        int clock_gettime(clockid_t clock, struct timespec *time) {
-            int result = syscall(SYS_clock_gettime, clock, time);
-            if (clock == CLOCK_REALTIME && !access("back", F_OK)) time->tv_sec -= 86400;
-            return result;
-        }"#;
     let program = Program::build(r#"static void run(void) { say("ready"); pause(); }"#);
     let mut service = program.recorded_with(SETTABLE_CLOCK);
     service.hear(1);
