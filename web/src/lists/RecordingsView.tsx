@@ -90,6 +90,7 @@ export function RecordingsView() {
                     <td>
                       <a href={link(`/recordings/${id}`, { claim })}>{name || "unnamed"}</a>
                       {facts.end === "cut_short" && <span className="dim"> · unfinished</span>}
+                      {facts.end === "fault" && <span className="dim"> · ended in a fault</span>}
                       {followers
                         .filter((follower) => follower.claim === claim)
                         .map((follower) => (
