@@ -67,6 +67,7 @@ The problems that they describe are still real.
 - [Linking a run as it arrives](followers.md)
 - [Saving a run while it grows](growing-runs.md), [through a spool](recorder-spool.md), and [what its name means after a restart](names-of-restarted-runs.md)
 - [Fresh lengths](fresh-lengths.md), and [retention in the manifest](retention-in-the-manifest.md)
+- [Making etcd disposable: eras, one cure, and the migration](disposable-etcd.md)
 - [Knowing that etcd went back](catalog-marks.md), and [a quota on recordings and lengths](catalog-quota.md)
 - [Cleaning up safely](catalog-folders.md), and [claims and a store that fills up](claims-and-space.md)
 - [Getting past a silent gateway](gateway-failover.md), and [telling a slow store from a lost one](saturated-store.md)

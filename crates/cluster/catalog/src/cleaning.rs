@@ -51,6 +51,7 @@ impl Catalog {
                     if let Some(kept) = kept_past {
                         self.expire_pasts(kept, 2 * round, &findings.troubled).await?;
                     }
+                    self.store_ages().await?;
                 }
                 Ok::<(), Error>(())
             };

@@ -117,11 +117,19 @@ impl Catalog {
     }
 
     pub(crate) async fn remove_derived_if_deleted(&self, id: RecordingId) -> Result<(), Error> {
-        if self.folders_for_queries(id).await?.is_empty()
-            && self.etcd.list(&format!("{STREAM_RECORDS}{id}/")).await?.is_empty()
+        // etcd lacks every recording while it is rebuilt, and the rebuild may end at any moment.
+        if self.is_unknown(id).await?
+            && self.store.list(Some(&layout::derived(id))).try_next().await?.is_some()
+            && self.check_etcd_now().await.is_ok()
+            && self.is_unknown(id).await?
         {
             self.remove_under(&layout::derived(id)).await?;
         }
         Ok(())
+    }
+
+    async fn is_unknown(&self, id: RecordingId) -> Result<bool, Error> {
+        Ok(self.folders_for_queries(id).await?.is_empty()
+            && self.etcd.list(&format!("{STREAM_RECORDS}{id}/")).await?.is_empty())
     }
 }

@@ -137,7 +137,7 @@ impl Catalog {
         Ok(others)
     }
 
-    async fn is_kin(
+    pub(crate) async fn is_kin(
         &self,
         upload: UploadId,
         earlier: &Length,

@@ -70,14 +70,18 @@ impl Catalog {
 
     /// Whether etcd has lost its data before the store had the identities. Only a backup has them then.
     pub async fn may_lack_identities(&self) -> Result<bool, Error> {
-        Ok(self.etcd.get(LOST_KEY).await?.is_some() && self.size(&COMPLETE.into()).await?.is_none())
+        Ok(self.etcd.get(LOST_KEY).await?.is_some() && !self.has_all_identities().await?)
+    }
+
+    pub(crate) async fn has_all_identities(&self) -> Result<bool, Error> {
+        Ok(self.size(&COMPLETE.into()).await?.is_some())
     }
 
     /// For those that an earlier release has made, or a backup has brought. It leaves a mark.
     pub async fn store_identities(&self) -> Result<(), Error> {
         let was_whole = self.etcd.get(LOST_KEY).await?.is_none();
         self.store_identities_under(&[ACCOUNTS_PREFIX, SPELLINGS_PREFIX]).await?;
-        if was_whole && self.size(&COMPLETE.into()).await?.is_none() {
+        if was_whole && !self.has_all_identities().await? {
             self.store.put(&COMPLETE.into(), PutPayload::new()).await?;
         }
         Ok(())

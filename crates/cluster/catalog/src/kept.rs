@@ -19,8 +19,6 @@ use crate::{Catalog, Error, Length, UploadId, claim_of};
 
 /// `ID`: the record of a query, which a node writes with its pins.
 pub const QUERIES_PREFIX: &str = "/contrail/queries/";
-/// An etcd that was emptied lacks this until all of its backup is restored.
-pub const LEDGER_OPEN_KEY: &str = "/contrail/catalog/ledger-open";
 /// Nothing tells whether a backup, or a node with entries for the ledger, will ever come.
 const QUERIES_AWAITED_FOR: Duration = Duration::from_secs(7 * 86_400);
 
@@ -120,9 +118,8 @@ impl Catalog {
     async fn has_awaited_queries(&self, folder: UploadId) -> Result<bool, Error> {
         let queries = self.read_notice::<String>(&folder.kept_for()).await?;
         for batch in queries.chunks(OPERATIONS_AT_ONCE) {
-            let mut are_known =
+            let are_known =
                 Vec::from_iter(batch.iter().map(|id| present(&format!("{QUERIES_PREFIX}{id}"))));
-            are_known.push(present(LEDGER_OPEN_KEY));
             if !self.change(are_known, []).await? {
                 return Ok(false);
             }

@@ -229,7 +229,15 @@ impl Catalog {
         folder: &Seen<Folder>,
         stored_version: u64,
     ) -> Result<(), Error> {
-        let stored = self.read_json::<Label>(&name.later_label(stored_version)).await?;
+        let stored = match self.read_json::<Label>(&name.later_label(stored_version)).await {
+            // etcd has no copy either, and a recording is worth more than its label.
+            Err(error @ Error::Unreadable { .. }) if folder.value.stage.is_open() => {
+                tracing::error!(%error, "a claim gets its first name again, a hold and no readers");
+                let (readers, first) = (Some(Vec::new()), folder.value.label.clone());
+                Some(Label { readers, is_held: true, version: stored_version, ..first })
+            }
+            stored => stored?,
+        };
         // If it is gone, there is a newer one.
         let Some(label) = stored else { return Ok(()) };
         let mut adopted = Folder { label, aging_since: None, ..folder.value.clone() };

@@ -23,8 +23,11 @@
 //! deleted/UPLOAD                             a tombstone, which says whether the upload had been saved
 //! tombstone-counts/USER                      how many of a user's uploads are gone
 //! waiting/UPLOAD                             a live run whose upload was refused, or abandoned with nothing saved
-//! marks/TIME-NUMBER                          what etcd must have, or else it has lost writes
+//! ages                                       how old each claim was at the last round of cleaning
+//! migrated                                   the store has had everything that etcd had
+//! marks/TIME-NUMBER@REVISION                 what etcd must have, or else it has lost writes
 //! revocations/TOKEN.EXPIRY.TIME              a token that is revoked or signed out
+//! tips/RUN/POLICY                            how far a growing run is linked; nodes keep these
 //! flow-scopes/QUERY                          the recordings that a flow may have looked into
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```
@@ -48,6 +51,8 @@ pub(crate) const TOMBSTONES: &str = "deleted";
 pub(crate) const RETIRED: [&str; 2] = ["served", "deleters"];
 pub(crate) const LABELS: &str = "labels";
 pub(crate) const DOUBT_SUFFIX: &str = ".doubted";
+pub(crate) const AGES: &str = "ages";
+pub(crate) const MIGRATED: &str = "migrated";
 pub(crate) const MARKS: &str = "marks";
 pub(crate) const REVOCATIONS: &str = "revocations";
 pub(crate) const TOMBSTONE_COUNTS: &str = "tombstone-counts";
@@ -251,7 +256,7 @@ impl Catalog {
     }
 
     /// No write that begins later has an earlier time.
-    pub(crate) async fn store_time(&self) -> Result<SystemTime, Error> {
+    pub async fn store_time(&self) -> Result<SystemTime, Error> {
         let probe = write_probe();
         self.store.put(&probe, PutPayload::new()).await?;
         Ok(self.store.head(&probe).await?.last_modified.into())

@@ -43,15 +43,16 @@
 //! In a store that is nearly full they are the first to go, the oldest first, and a put fails in the
 //! way that [`contrail_store::is_full`] recognises. In a small store a put may also have to wait.
 
+mod ages;
 mod burying;
 mod checking;
 mod choosing;
 mod cleaning;
 mod copies;
-mod damage;
 mod dating;
 mod deleting;
 mod derived;
+mod doubts;
 mod emptying;
 mod error;
 mod expired_ids;
@@ -59,11 +60,14 @@ mod flow_scopes;
 mod fresh;
 mod growing;
 mod identities;
+mod inspection;
 mod kept;
 mod labels;
 mod layout;
+mod lineages;
 mod listing;
 mod marks;
+mod migration;
 mod naming;
 mod newcomers;
 mod past;
@@ -101,13 +105,14 @@ pub use contrail_settings::Space;
 use contrail_settings::{Durability, Limits};
 use object_store::ObjectStore;
 
+pub use crate::ages::{seal, unseal};
 pub use crate::choosing::{Choice, ClaimVersion};
 pub use crate::derived::STREAM_RECORDS;
 use crate::emptying::Emptying;
 pub use crate::error::Error;
 pub use crate::fresh::FRESH_LENGTHS_MAX;
 pub use crate::identities::{ACCOUNTS_PREFIX, SPELLINGS_PREFIX};
-pub use crate::kept::{LEDGER_OPEN_KEY, QUERIES_PREFIX};
+pub use crate::kept::QUERIES_PREFIX;
 pub use crate::labels::LabelChange;
 pub use crate::newcomers::Newcomer;
 pub use crate::past::STEPS_PER_KEPT_PAST;
@@ -151,6 +156,7 @@ pub struct Catalog {
     check_step: Duration,
     reread_bytes: u64,
     asked_lengths_max: usize,
+    marks_kept: usize,
     trust: Arc<Trust>,
     damage_searches: Arc<SharedRead<()>>,
     turns: ManifestTurns,
@@ -213,6 +219,7 @@ impl Catalog {
             check_step,
             reread_bytes: 0,
             asked_lengths_max: fresh::ASKED_LENGTHS_MAX,
+            marks_kept: marks::KEPT_IN_ETCD,
             trust: Arc::new(Trust::new()),
             damage_searches: Arc::new(SharedRead::new()),
             turns: ManifestTurns::new(),
@@ -249,12 +256,27 @@ impl Catalog {
         Catalog { asked_lengths_max, ..self }
     }
 
+    /// Sets how many marks etcd keeps.
+    pub fn with_marks_kept(self, marks_kept: usize) -> Catalog {
+        Catalog { marks_kept, ..self }
+    }
+
     /// Every claim with its newest length, the oldest first.
     pub async fn list(&self) -> Result<Vec<Entry>, Error> {
         let mut folders = self.folders().await?;
         folders
             .sort_by_key(|(_, folder)| (folder.value.label.uploaded_unix_seconds, folder.created));
         Ok(folders.into_iter().filter_map(|(name, folder)| folder.value.entry(name)).collect())
+    }
+
+    /// Like [`Catalog::entry`], for a caller that deletes something if the claim is gone. It fails
+    /// during a rebuild, when etcd lacks claims that exist.
+    pub async fn confirmed_entry(&self, folder: UploadId) -> Result<Option<Entry>, Error> {
+        if let Some(entry) = self.entry(folder).await? {
+            return Ok(Some(entry));
+        }
+        self.check_etcd_now().await?;
+        self.entry(folder).await
     }
 
     /// A claim with its newest length, by one small read.

@@ -9,7 +9,7 @@
 //! 3. Chunks go whose [stamps](contrail_recording::Stamp) lie before the horizon, and that the next
 //!    generation does not name. No recorder writes those again, so a delete is harmless however late it is.
 //!
-//! What a recorder drops from its manifests thus deletes nothing, and a lost etcd only restarts the ages.
+//! What a recorder drops from its manifests thus deletes nothing.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use contrail_etcd::{Compare, CompareOp, DeleteOptions, KeyValue, LOSS_NOTED_KEY, Lease, TxnOp};
+use contrail_etcd::{Compare, CompareOp, DeleteOptions, KeyValue, LOST_KEY, Lease, TxnOp};
 use futures::future::{BoxFuture, ready, try_join_all};
 use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,8 @@ impl Catalog {
     /// Begins a rebuild, unless one is running. Requests are still answered meanwhile.
     pub async fn begin_rebuild(&self) -> Result<(), Error> {
         self.compare_marks().await?;
+        // By asking for this, an operator says that no backup will come.
+        self.change([], [TxnOp::delete(LOST_KEY, None)]).await?;
         let found = self.etcd.get(REBUILD_KEY).await?;
         if !found.as_ref().is_some_and(|found| Job::decode(found).progress.is_running) {
             let revision = found.map_or(0, |found| found.mod_revision());
@@ -221,13 +223,11 @@ impl Catalog {
             sleep(RETRY_PAUSE).await;
         }
         if job.is_recovery {
+            self.restore_ages().await?;
             sleep(CACHES_EXPIRE_AFTER).await;
-            // A mark that was on its way to the store would otherwise pass for a second loss.
-            self.compare_marks().await?;
         }
-        let later_losses_count = vec![TxnOp::delete(LOSS_NOTED_KEY, None)];
         let end = |job: &mut Job| (job.progress.is_running, job.progress.obstacle) = (false, None);
-        if self.save_job(job, end, later_losses_count).await? {
+        if self.save_job(job, end, Vec::new()).await? {
             tracing::info!(folders = job.progress.folders_total, "rebuilt the catalog");
         }
         Ok(())

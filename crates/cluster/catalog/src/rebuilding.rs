@@ -70,7 +70,7 @@ impl Catalog {
     }
 
     pub(crate) async fn survey_store(&self) -> Result<Survey, Error> {
-        self.drop_catalog_if_damaged().await?;
+        self.check_values().await?;
         let (mut folders, labels) =
             tokio::try_join!(self.stored_folders(), self.all_stored_labels())?;
         let known = HashMap::from_iter(self.folders().await?);

@@ -188,10 +188,13 @@ impl Catalog {
             let host_time = unix_milliseconds();
             let seen =
                 self.etcd.get(CLOCK_KEY).await?.as_ref().map(Seen::<Clock>::decode).transpose()?;
-            let milliseconds = seen.as_ref().map_or(0, |Seen { value: clock, .. }| {
-                let step = host_time.saturating_sub(clock.unix_milliseconds);
-                clock.milliseconds + step.min(step_max.as_millis() as u64)
-            });
+            let milliseconds = match &seen {
+                Some(Seen { value: clock, .. }) => {
+                    let step = host_time.saturating_sub(clock.unix_milliseconds);
+                    clock.milliseconds + step.min(step_max.as_millis() as u64)
+                }
+                None => self.stored_clock().await?,
+            };
             let unchanged = seen.as_ref().map_or(absent(CLOCK_KEY), Seen::unchanged);
             let clock = Clock { milliseconds, unix_milliseconds: host_time };
             if self.change([unchanged], [put(CLOCK_KEY, &clock)]).await? {

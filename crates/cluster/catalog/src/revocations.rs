@@ -44,7 +44,7 @@ impl Catalog {
     /// revocation too, so that no rollback can undo it. Otherwise it stays pending, for any node to store.
     pub async fn revoke(&self, revocation: &Revocation, change: TxnOp) -> Result<bool, Error> {
         let pending = revocation.pending_key();
-        let (mark, _) = self.enter_mark_with(vec![change, revocation.note_as_pending()]).await?;
+        let mark = self.enter_mark_with(vec![change, revocation.note_as_pending()]).await?;
         let (catalog, own) = (self.clone(), revocation.clone());
         tokio::spawn(async move { catalog.store_revocation(&own).await });
         let until_stored = async {
@@ -96,6 +96,14 @@ impl Catalog {
         self.change([absent(&restored)], keys.map(|key| TxnOp::put(key, "", None))).await.map(drop)
     }
 
+    async fn store_all_pending(&self) -> Result<(), Error> {
+        let keys = self.etcd.list(PENDING_REVOCATIONS).await?;
+        for revocation in keys.iter().filter_map(Revocation::in_key) {
+            self.store_revocation(&revocation).await?;
+        }
+        self.delete_keys(&keys).await
+    }
+
     /// Whether the store has a revocation of the token with this ID, whatever etcd says.
     pub async fn is_revoked(&self, token: &str) -> Result<bool, Error> {
         let before = format!("{}/{token}", layout::REVOCATIONS).into();
@@ -118,6 +126,8 @@ impl Catalog {
 
     /// Copies the store's revocations to etcd.
     pub async fn restore_revocations(&self) -> Result<(), Error> {
+        // Emptying etcd spares a pending revocation, but not the token's entry that it has changed.
+        self.store_all_pending().await?;
         let mut missing = self.stored_revocations().await?;
         for revocation in restored_revocations(&self.etcd).await? {
             missing.remove(&revocation);
@@ -160,7 +170,7 @@ impl Revocation {
             .is_none_or(|expiry| expiry.saturating_add(KEPT_FOR_SECONDS) > unix_seconds())
     }
 
-    fn in_key(found: &KeyValue) -> Option<Revocation> {
+    pub(crate) fn in_key(found: &KeyValue) -> Option<Revocation> {
         Revocation::parse(found.key_str().ok()?.rsplit('/').next()?)
     }
 

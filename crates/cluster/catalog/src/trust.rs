@@ -15,13 +15,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use contrail_etcd::{
-    Compare, CompareOp, Continuity, Etcd, GetOptions, KeyValue, LeaseId, PutOptions, Txn, TxnOp,
+    Compare, CompareOp, Continuity, Era, Etcd, GetOptions, KeyValue, LeaseId, PutOptions, Txn,
+    TxnOp, TxnResponse,
 };
 use futures::FutureExt;
 use tokio::sync::{Notify, OnceCell, RwLock};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::doubts::Doubt;
 use crate::marks::Mark;
 use crate::rebuild_job::Job;
 use crate::shared_read::SharedRead;
@@ -58,7 +60,12 @@ pub(crate) struct Trust {
     has_untold_loss: AtomicBool,
     /// The value of [`DOUBT_KEY`] at the latest look.
     known_doubt: Mutex<Vec<u8>>,
-    continuity: OnceCell<Continuity>,
+    pub(crate) continuity: OnceCell<Continuity>,
+    last_answer: Mutex<Option<Answer>>,
+    /// Of the latest look that found no rebuild, with [`Etcd::era_changes`] as that look began.
+    believed_era: Mutex<(Era, u64)>,
+    /// The era in which most members were seen to restart together, until that has been acted on.
+    restarted_in: Mutex<Option<Era>>,
     /// The latest look that etcd answered, with the time at which it began.
     latest: Mutex<Option<(Instant, Standing)>>,
     looks: SharedRead<Result<Standing, contrail_etcd::Error>>,
@@ -72,6 +79,14 @@ pub(crate) struct Trust {
     pub(crate) pending_revocations: Notify,
     /// Is told of each change that wants a mark, and does not wait for it.
     pub(crate) wanted_mark: Notify,
+}
+
+/// etcd's answer to a look.
+#[derive(Clone, Copy, Debug)]
+struct Answer {
+    asked_at: Instant,
+    era: Era,
+    raft_term: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +122,9 @@ impl Trust {
             has_untold_loss: AtomicBool::new(false),
             known_doubt: Mutex::default(),
             continuity: OnceCell::new(),
+            last_answer: Mutex::default(),
+            believed_era: Mutex::default(),
+            restarted_in: Mutex::default(),
             latest,
             looks: SharedRead::new(),
             comparison,
@@ -141,6 +159,24 @@ impl Trust {
         is_new
     }
 
+    /// Most members have restarted together if they have ended their streams since the last answer, and
+    /// have held an election. A silent partition ends no stream, and a reset connection causes no election.
+    fn note_answer(&self, asked_at: Instant, response: &TxnResponse) {
+        let (era, raft_term) = (Era::of(response.revision()), response.raft_term());
+        let last = self.last_answer.lock().unwrap().replace(Answer { asked_at, era, raft_term });
+        if let Some((last, continuity)) = last.zip(self.continuity.get())
+            && last.era == era
+            && last.raft_term < raft_term
+            && continuity.was_broken_since(last.asked_at)
+        {
+            *self.restarted_in.lock().unwrap() = Some(era);
+        }
+    }
+
+    fn restarted_in(&self) -> Option<Era> {
+        *self.restarted_in.lock().unwrap()
+    }
+
     fn recent_standing(&self) -> Option<Standing> {
         let latest = self.latest.lock().unwrap().clone();
         let ((began, standing), continuity) = latest.zip(self.continuity.get())?;
@@ -152,10 +188,22 @@ impl Catalog {
     /// Fails unless etcd was lately seen to have all that was acknowledged. That takes no call, as
     /// long as [`Catalog::keep_checking_etcd`] runs and etcd answers it.
     pub async fn check_etcd(&self) -> Result<(), Error> {
+        // The caller may have read from an etcd that another node has emptied since the last look.
+        let is_same_era = self.trust.believed_era.lock().unwrap().1 == self.etcd.era_changes();
         match self.trust.recent_standing() {
-            Some(Standing::Current) => Ok(()),
+            Some(Standing::Current) if is_same_era => Ok(()),
             _ => self.check_etcd_now().await,
         }
+    }
+
+    /// Whether a recent look has found etcd being rebuilt.
+    pub fn is_rebuilding(&self) -> bool {
+        matches!(self.trust.recent_standing(), Some(Standing::Rebuilding(_)))
+    }
+
+    /// The latest in which a look found no rebuild. If it changes, what was read meanwhile may lack anything.
+    pub fn believed_era(&self) -> Era {
+        self.trust.believed_era.lock().unwrap().0
     }
 
     /// Like [`Catalog::check_etcd`], but by a read of etcd that begins after this call.
@@ -167,9 +215,17 @@ impl Catalog {
         }
     }
 
-    /// Also leaves the marks that are wanted. Never returns.
+    /// Also compares etcd's members, and leaves the marks that are wanted. Never returns.
     pub async fn keep_checking_etcd(self) {
-        tokio::join!(self.keep_looking(), self.keep_leaving_wanted_marks());
+        tokio::join!(self.keep_looking(), self.keep_inspecting(), self.keep_leaving_wanted_marks());
+    }
+
+    pub(crate) async fn act_on_restart(&self) -> Result<(), Error> {
+        if let Some(era) = self.trust.restarted_in() {
+            self.start_over(Doubt::Restart, era).await?;
+            self.trust.restarted_in.lock().unwrap().take_if(|latest| *latest == era);
+        }
+        Ok(())
     }
 
     async fn keep_looking(&self) {
@@ -227,7 +283,7 @@ impl Catalog {
         sleep(STORE_PATIENCE).await;
         // That etcd itself is slow to compare is no reason to do without the store.
         drop(self.trust.judging.write().await);
-        if self.trust.has_seen_loss.load(SeqCst) {
+        if self.trust.has_seen_loss.load(SeqCst) || self.trust.restarted_in().is_some() {
             if let Err(error) = self.tell_of_loss().await {
                 tracing::warn!(%error, "cannot tell the other nodes that etcd has lost writes");
             }
@@ -256,7 +312,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// `None` if etcd has lost the mark, or has a new doubt. Every node does this each second, so the usual answer holds only counts.
+    /// `None` if etcd has lost the mark, has restarted or has a new doubt. Every node does this each second, so the usual answer holds only counts.
     async fn read_standing(&self, known: &Mark) -> Result<Option<Standing>, contrail_etcd::Error> {
         let first = |count| Some(GetOptions::new().with_prefix().with_limit(count));
         let may_sign = self.trust.recent_standing().is_some();
@@ -271,7 +327,9 @@ impl Catalog {
         ];
         let with_newest = [gets.clone(), vec![TxnOp::get(NEWEST_MARK_KEY, None)]].concat();
         let look = Txn::new().when([known.is_newest()]).and_then(gets).or_else(with_newest);
+        let (asked_at, era_changes) = (Instant::now(), self.etcd.era_changes());
         let response = self.etcd.txn(look).await?;
+        self.trust.note_answer(asked_at, &response);
         let reads = contrail_etcd::reads(&response);
         let [_, job, rebuilder, vouchers, pending, doubt, newest @ ..] = &reads[..] else {
             unreachable!("each get has its answer");
@@ -280,7 +338,9 @@ impl Catalog {
             self.trust.replace_mark(known, None);
             return Ok(None);
         }
-        if doubt.first().is_some_and(|doubt| self.trust.take_up(doubt)) {
+        if doubt.first().is_some_and(|doubt| self.trust.take_up(doubt))
+            || self.trust.restarted_in().is_some()
+        {
             return Ok(None);
         }
         if let Some(newest) = newest.iter().flatten().find_map(Mark::decode) {
@@ -302,6 +362,7 @@ impl Catalog {
                 tokio::spawn(self.clone().sign(voucher.clone()));
             }
         }
+        *self.trust.believed_era.lock().unwrap() = (Era::of(response.revision()), era_changes);
         Ok(Some(Standing::Current))
     }
 

@@ -354,8 +354,8 @@ impl Catalog {
     async fn acknowledge(&self, entry: Entry) -> Result<Entry, Error> {
         let unknown = || Error::UnknownUpload(entry.folder);
         let renewal = self.renew(entry.folder).await?.ok_or_else(unknown)?;
-        // Of any other claim, the label says all that there is to lose.
-        if renewal.before.has_grown || renewal.before.aging_since.is_some() {
+        // Where nothing has an age, the label of any other claim says all that there is to lose.
+        if renewal.before.has_grown || self.etcd.get(crate::state::CLOCK_KEY).await?.is_some() {
             self.store_renewal(&renewal).await?;
         }
         let renewed = Entry { length: entry.length.clone(), lasting: None, ..renewal.entry };

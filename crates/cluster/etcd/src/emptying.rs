@@ -5,7 +5,7 @@ use crate::{DISCARD_KEY, DeleteOptions, IMPORT_READY_KEY, IMPORTED_PREFIX, MEMBE
 pub(crate) const START: &str = "/contrail/";
 pub(crate) const END: &str = "/contrail0";
 /// A name that ends with a slash stands for all keys below it.
-const SPARED: [&str; 12] = [
+const SPARED: [&str; 13] = [
     // The supervisors' own.
     "/contrail/joined/",
     "/contrail/launcher/",
@@ -16,6 +16,8 @@ const SPARED: [&str; 12] = [
     "/contrail/recent-members/",
     "/contrail/unfit/",
     "/contrail/catalog/rebuilder",
+    // Members that go on differing must not have etcd emptied without a pause.
+    "/contrail/inspections/",
     // These are on their way to the store.
     "/contrail/audit/unstored/",
     "/contrail/pending-revocations/",

@@ -4,6 +4,8 @@
 //! paused meanwhile could then find a key at the very revision that it remembers, and overwrite it. So
 //! each rebuild begins a new era, whose number is kept in etcd and makes the high bits of every revision.
 
+use std::sync::Mutex;
+
 use crate::{Compare, CompareOp, Error, Etcd, KeyValue, Txn, TxnOp};
 
 /// Holds the era's number. An etcd without this key is in era 0.
@@ -14,6 +16,10 @@ const REVISION_BITS: u32 = 44;
 /// The time from one rebuild of etcd to the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Era(i64);
+
+/// The era of a handle's latest response, and how often that has changed.
+#[derive(Debug, Default)]
+pub(crate) struct Sightings(Mutex<(Era, u64)>);
 
 impl Era {
     pub fn of(revision: i64) -> Era {
@@ -52,7 +58,19 @@ impl Era {
     }
 }
 
+impl Sightings {
+    pub(crate) fn note(&self, era: Era) {
+        let (latest, changes) = &mut *self.0.lock().expect("no holder panics");
+        *changes += u64::from(std::mem::replace(latest, era) != era);
+    }
+}
+
 impl Etcd {
+    /// While this stays the same, all responses to this handle are of one era. It asks nobody.
+    pub fn era_changes(&self) -> u64 {
+        self.eras.0.lock().expect("no holder panics").1
+    }
+
     pub async fn era(&self) -> Result<Era, Error> {
         Ok(Era::of(self.txn(Txn::new()).await?.revision()))
     }

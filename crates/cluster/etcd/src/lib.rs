@@ -53,7 +53,8 @@ pub const DISCARD_KEY: &str = "/contrail/discard";
 pub const IMPORTED_PREFIX: &str = "/contrail/imported/";
 /// Is written after all keys of a backup. A node deletes it once the store and etcd have their contents.
 pub const IMPORT_READY_KEY: &str = "/contrail/import-ready";
-/// A node writes this on finding that etcd has lost data. No backup is made while it exists.
+/// Exists if etcd lost its data while only it knew which account each user's name belongs to, as it did
+/// before release 0.3.0. No new account is bound to a name until a backup is restored, or a rebuild is asked for.
 pub const LOST_KEY: &str = "/contrail/lost";
 /// From when a node or a restore has dealt with a loss until the rebuild ends. A node that notices the
 /// same loss later does not write [`LOST_KEY`] again.
@@ -78,6 +79,7 @@ pub struct Etcd {
     /// For a connection that neither silence nor the lack of a leader ends.
     options: Arc<ConnectOptions>,
     damage: Arc<DamageLog>,
+    eras: Arc<era::Sightings>,
 }
 
 /// PEM text for mutual TLS.
@@ -137,6 +139,7 @@ impl Etcd {
             endpoints: endpoints.into(),
             options: options.into(),
             damage: Arc::default(),
+            eras: Arc::default(),
         })
     }
 
@@ -240,7 +243,9 @@ impl Etcd {
         let may_be_echo = |response: &TxnResponse| !response.succeeded() && txn.would_write();
         let (member, response) =
             self.members.call_with_doubts(|client| send(client, &txn), may_be_echo).await?;
-        self.verify(&txn, Reply { member, response }).await
+        let response = self.verify(&txn, Reply { member, response }).await?;
+        self.eras.note(Era::of(response.revision()));
+        Ok(response)
     }
 
     /// A repeat of this call grants a second lease, which holds no key and expires unnoticed.
@@ -263,6 +268,11 @@ impl Etcd {
             Err(error) => Err(error),
         }
     }
+}
+
+/// Where a key of a backup is restored.
+pub fn imported_key(key: &str) -> String {
+    key.replacen(emptying::START, IMPORTED_PREFIX, 1)
 }
 
 /// The least key beyond these, which are in order.

@@ -14,13 +14,13 @@ mod ledger;
 mod local_server;
 mod memory;
 mod metrics;
+mod migration;
 mod old_spools;
 mod outdated_nodes;
 mod pace;
 mod queries;
 mod quota;
 mod rollbacks;
-mod securing;
 mod service;
 mod sign_on;
 mod storage;
@@ -59,7 +59,6 @@ use crate::memory::MemoryPlan;
 use crate::old_spools::OldSpools;
 use crate::queries::{Dependencies, Queries};
 use crate::quota::Quotas;
-use crate::securing::Securing;
 use crate::sign_on::Sessions;
 use crate::storage::Storage;
 use crate::streams::{Followers, StreamRegistry};
@@ -116,7 +115,6 @@ pub async fn run(
     // Tasks of their own, since each can keep a core busy.
     let rebuilding = AbortOnDropHandle::new(tokio::spawn(node.clone().keep_rebuilding()));
     let keeping = AbortOnDropHandle::new(tokio::spawn(node.ledger_keeper().run(roster.clone())));
-    let securing = Securing { catalog: &node.storage.catalog, etcd, roster, tokens: &node.tokens };
     let old_spools = OldSpools { node: &settings.name, data: &settings.data, etcd, ledger, audit };
     // Everything that must run for as long as the node does is here, so its panic ends the process.
     tokio::select! {
@@ -130,7 +128,7 @@ pub async fn run(
         () = node.storage.catalog.clone().keep_checking_etcd() => {}
         () = graphs::keep_deleting_outdated_graphs(node.storage.catalog.clone()) => {}
         outcome = rebuilding => outcome.context("cannot rebuild the catalog")?,
-        () = securing.run() => {}
+        () = node.keep_migrating() => {}
         outcome = keeping => outcome.context("cannot look after the ledger")?,
         () = node.tokens.keep_storing_revocations() => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, Token};
 use futures::{FutureExt, TryFutureExt};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::Node;
 use crate::http::recordings::refusal;
@@ -13,6 +13,9 @@ use crate::ledger::Keeper;
 
 /// How long an operator's request waits for the store's word on its token.
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
+const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const TOKENS_TURN_KEY: &str = "/contrail/catalog/tokens-restorer";
+const TOKENS_TURN: Duration = Duration::from_secs(30);
 
 /// How a request depends on etcd's having lost nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,9 +41,30 @@ impl Node {
 
     /// Never returns.
     pub(crate) async fn keep_rebuilding(self: Arc<Node>) {
-        let keeper = self.ledger_keeper();
-        let enter_ledger = || keeper.catch_up().map_err(|error| error.message).boxed();
-        self.storage.catalog.keep_rebuilding_with(&enter_ledger).await;
+        let last_step = || self.restore_own_keys().map_err(|error| error.to_string()).boxed();
+        let rebuilding = self.storage.catalog.keep_rebuilding_with(&last_step);
+        tokio::join!(rebuilding, self.keep_restoring_tokens_early());
+    }
+
+    /// Operators and their monitoring need their tokens to watch a rebuild, so one node enters those at once.
+    async fn keep_restoring_tokens_early(&self) {
+        let catalog = &self.storage.catalog;
+        loop {
+            sleep(REBUILD_POLL_INTERVAL).await;
+            if catalog.is_rebuilding()
+                && catalog.take_turn(TOKENS_TURN_KEY, TOKENS_TURN).await.is_ok_and(|is_due| is_due)
+                && let Err(error) = self.ledger_keeper().catch_up_on_tokens().await
+            {
+                tracing::warn!(%error, "the tokens come back later");
+            }
+        }
+    }
+
+    /// What nodes keep in etcd beside the catalog. The tips come first, since running queries go on at once.
+    async fn restore_own_keys(&self) -> anyhow::Result<()> {
+        self.streams.restore_tips().await?;
+        self.ledger_keeper().catch_up().await?;
+        Ok(self.queries.restore_ages().await?)
     }
 
     pub(crate) async fn check_etcd(&self, check: EtcdCheck) -> Result<(), ApiError> {

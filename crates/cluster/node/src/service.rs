@@ -10,6 +10,7 @@ use contrail_api::{
 };
 use contrail_catalog::{Newcomer, UploadId};
 use contrail_engine::{Engine, QueryId};
+use contrail_etcd::Era;
 use contrail_peers::Piece;
 use contrail_query::{Peers, Policy};
 use contrail_recording::{Recording, RecordingId};
@@ -36,6 +37,13 @@ pub(crate) trait Service: Send + Sync {
     /// Fails while etcd lacks anything that was acknowledged. One machine has no etcd.
     async fn check_etcd(&self, _: EtcdCheck) -> Result<(), ApiError> {
         Ok(())
+    }
+    fn is_rebuilding(&self) -> bool {
+        false
+    }
+    /// It changes with each rebuild of etcd.
+    fn etcd_era(&self) -> Era {
+        Era::default()
     }
     /// Returns once the client should be sent to another node, since this one has lost etcd.
     async fn until_etcd_is_lost(&self) -> ApiError {
@@ -218,6 +226,14 @@ impl Service for Node {
 
     async fn check_etcd(&self, check: EtcdCheck) -> Result<(), ApiError> {
         Node::check_etcd(self, check).await
+    }
+
+    fn is_rebuilding(&self) -> bool {
+        self.storage.catalog.is_rebuilding()
+    }
+
+    fn etcd_era(&self) -> Era {
+        self.storage.catalog.believed_era()
     }
 
     async fn until_etcd_is_lost(&self) -> ApiError {

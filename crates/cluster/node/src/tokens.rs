@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, RevokedToken, Token};
 use contrail_catalog::{Catalog, TOKENS_VERSION_KEY};
-use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, LOST_KEY, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
 use contrail_settings::{NodeSettings, Secret};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,9 @@ use crate::sign_on::{Identity, Membership, session_key};
 use crate::stored::{decode, encode, unavailable};
 use crate::user_names;
 
-const PREFIX: &str = "/contrail/tokens/";
+pub(crate) const PREFIX: &str = "/contrail/tokens/";
+/// The refusal of a secret that the table lacks.
+pub(crate) const UNKNOWN_TOKEN: &str = "the token is unknown or revoked";
 /// A token is named by this many hex digits of its hash.
 const ID_LENGTH: usize = 16;
 /// How long a node trusts what it read, and so how long a revocation can take to reach it.
@@ -66,8 +68,6 @@ struct TableCopy {
     version: i64,
     /// How many revocations this node had taken up by then.
     revocations_seen: u64,
-    /// A restore may yet bring tokens that it lacks.
-    awaits_restore: bool,
     /// The copy has every write that was acknowledged before this.
     true_at: Instant,
 }
@@ -351,12 +351,9 @@ impl Tokens {
             tokio::time::sleep(left).await;
         }
         let true_at = Instant::now();
-        let gets =
-            Txn::new().and_then([TOKENS_VERSION_KEY, LOST_KEY].map(|key| TxnOp::get(key, None)));
-        let reads = contrail_etcd::reads(&self.etcd.txn(gets).await.map_err(unavailable)?);
-        let version = reads[0].first().map_or(0, KeyValue::mod_revision);
+        let version = self.etcd.get(TOKENS_VERSION_KEY).await.map_err(unavailable)?;
+        let version = version.as_ref().map_or(0, KeyValue::mod_revision);
         let revocations_seen = self.unstored.seen();
-        let awaits_restore = !reads[1].is_empty();
         let by_id = match old
             .as_ref()
             .filter(|copy| (copy.version, copy.revocations_seen) == (version, revocations_seen))
@@ -371,7 +368,7 @@ impl Tokens {
             .copy
             .lock()
             .unwrap()
-            .insert(TableCopy { by_id, version, revocations_seen, awaits_restore, true_at })
+            .insert(TableCopy { by_id, version, revocations_seen, true_at })
             .clone())
     }
 
@@ -441,7 +438,7 @@ impl TableCopy {
         let refusal = |reason: &str| ApiError::new(ErrorCode::Unauthenticated, reason);
         let entry = self.by_id.get(&hash[..ID_LENGTH]).filter(|entry| entry.hash == hash);
         // A session is forgotten once enough later ones have begun.
-        let entry = entry.ok_or_else(|| refusal("the token is unknown or revoked"))?;
+        let entry = entry.ok_or_else(|| refusal(UNKNOWN_TOKEN))?;
         let Some(reason) = entry.why_ended() else { return Ok(entry.token.clone()) };
         let remedy = if entry.token.signed_on { "sign on again" } else { "ask for a new one" };
         Err(refusal(&format!("{reason}; {remedy}")))

@@ -74,7 +74,7 @@ pub(crate) async fn bind(catalog: &Catalog, user: &str, account: &Account) -> Re
         if found.is_none() && catalog.may_lack_identities().await.map_err(unavailable)? {
             return Err(unavailable(format!(
                 "etcd has lost data, and only its backup says whose name {user} is; an operator must \
-                 run `contrail cluster restore`, or `contrail cluster backup --accept-loss`"
+                 run `contrail cluster restore`, or go on without it by `contrail recordings rebuild`"
             )));
         }
         catalog

@@ -3,16 +3,18 @@
 use std::collections::HashMap;
 
 use contrail_api::{ErrorCode, QueryState, SavedRecording};
-use contrail_etcd::{Credentials, LOST_KEY};
+use contrail_etcd::{Credentials, Era};
 use contrail_launcher::testing::TestCluster;
 use contrail_store::Gateways;
 use object_store::ObjectStoreExt;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
+use crate::access::connect_to_etcd;
 use crate::api::code;
 use crate::harness::{NodeTask, Site};
 use crate::outages::until_ok;
+use crate::rollbacks::{Snapshot, await_import, await_migration, import};
 
 #[derive(Deserialize)]
 struct Fixture {
@@ -38,8 +40,27 @@ async fn the_recordings_labels_tokens_and_answers_of_release_0_1_0_open_whole() 
     let fixture = Fixture::read();
     let site = fixture.start_site().await;
     fixture.assert_whole(&site).await;
-    let loss = site.etcd_get(LOST_KEY).await;
-    assert!(loss.is_none(), "the upgrade was taken for a loss");
+    let etcd = connect_to_etcd(&site).await;
+    assert_eq!(etcd.era().await.unwrap(), Era::default(), "the upgrade was taken for a loss");
+    await_migration(&etcd).await;
+    Snapshot::default().restore(&etcd).await;
+    fixture.assert_whole(&site).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_release_0_1_0_is_restored_to_the_store() {
+    let mut fixture = Fixture::read();
+    let backup = std::mem::take(&mut fixture.etcd).into_iter();
+    let backup = Vec::from_iter(backup.map(|(key, value)| (key, hex::decode(value).unwrap())));
+    let site = fixture.start_site().await;
+    let etcd = connect_to_etcd(&site).await;
+    site.client.recordings().await.unwrap();
+    import(&etcd, backup.iter().map(|(key, value)| (&**key, &**value))).await;
+    await_import(&etcd).await;
+    await_migration(&etcd).await;
+    fixture.assert_whole(&site).await;
+    Snapshot::default().restore(&etcd).await;
+    fixture.assert_whole(&site).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

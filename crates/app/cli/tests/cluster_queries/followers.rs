@@ -31,6 +31,7 @@ use tokio::task::block_in_place;
 use crate::access::connect_to_etcd;
 use crate::greedy_users::metric;
 use crate::harness::{NodeTask, Site, assert_answer, ended, eventually, oracle};
+use crate::rollbacks::{Snapshot, await_migration};
 use crate::shares::user;
 
 const INSTRUCTIONS: u64 = 40_000_000;
@@ -229,6 +230,47 @@ async fn a_growing_run_is_linked_by_default_and_outlives_its_followers() {
     let graphs = site.client.graphs(whole.id()).await.unwrap().graphs;
     let linked = graphs.iter().filter(|graph| graph.state == GraphState::Linked);
     assert_eq!(Vec::from_iter(linked.map(|graph| &graph.policy)), ["table"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_of_etcd_links_nothing_again_though_a_node_sleeps_through_it() {
+    let site = Site::start(2).await;
+    let etcd = connect_to_etcd(&site).await;
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    let mut run = GrowingRun::begin(&site).await;
+    let mut lengths = vec![run.grow_to(2).await];
+    await_migration(&etcd).await;
+    let record = async || {
+        let [record] = etcd.list("/contrail/streams/records/").await.unwrap().try_into().unwrap();
+        let mut fields: serde_json::Value = record.json().unwrap();
+        (record.key_str().unwrap().to_owned(), fields["generation"].take(), fields["tip"].take())
+    };
+    for tenths in [5, 10] {
+        lengths.push(run.grow_to(tenths).await);
+        await_linked(&site, lengths.last().unwrap(), Policy::Table).await;
+        let (key, generation, _) = record().await;
+        let stored_tip = key.replace("/contrail/streams/records", "tips").into();
+        eventually("the store has the tip", async || {
+            let stored = async { store.get(&stored_tip).await?.bytes().await }.await;
+            let stored = stored.unwrap_or_default();
+            let text = contrail_catalog::unseal(&stored).unwrap_or(b"null");
+            let stored: serde_json::Value = serde_json::from_slice(text).unwrap();
+            stored["record"]["tip"] == record().await.2
+        })
+        .await;
+        let sleeper = follower(&site, Policy::Table).await.unwrap().node.unwrap_or("node-0".into());
+        site.on(&[&sleeper], TestCluster::pause);
+        Snapshot::default().restore(&etcd).await;
+        site.through_other_than(&sleeper).recordings().await.unwrap();
+        site.on(&[&sleeper], TestCluster::resume);
+        let linked_until = follower(&site, Policy::Table).await.unwrap().linked_until;
+        assert_eq!(linked_until.0, lengths.last().unwrap().facts().instructions.0);
+        for length in &lengths {
+            assert_read_from_graph(&site, length, Policy::Table).await;
+        }
+        let (key_now, generation_now, _) = record().await;
+        assert_eq!((key_now, generation_now), (key, generation), "the run was linked anew");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

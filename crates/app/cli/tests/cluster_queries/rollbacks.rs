@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use contrail_api::{ClaimChoice, ErrorCode, QueryState, SignOnGrant, SignOnOutcome};
 use contrail_client::Client;
-use contrail_etcd::{Compare, CompareOp, DeleteOptions, Etcd, KeyValue, Txn, TxnOp};
+use contrail_etcd::{
+    Compare, CompareOp, DISPOSABLE_KEY, Era, Etcd, IMPORT_READY_KEY, KeyValue, Txn, TxnOp,
+    imported_key,
+};
 use contrail_launcher::testing::TestCluster;
 use object_store::memory::InMemory;
 use serde_json::json;
@@ -44,12 +47,13 @@ impl Snapshot {
         Snapshot(entries)
     }
 
-    /// To go back to a cluster's first second would count as emptying its etcd.
     async fn once_started(etcd: &Etcd) -> Snapshot {
-        let key = "/contrail/catalog/ledger-open";
-        eventually("the ledger has begun", async || matches!(etcd.get(key).await, Ok(Some(_))))
-            .await;
+        await_migration(etcd).await;
         Snapshot::take(etcd).await
+    }
+
+    async fn import(&self, etcd: &Etcd) {
+        import(etcd, self.0.iter().map(|it| (it.key_str().unwrap(), it.value()))).await;
     }
 
     pub(crate) async fn restore(&self, etcd: &Etcd) {
@@ -60,11 +64,7 @@ impl Snapshot {
         changes.extend(self.0.iter().map(|entry| TxnOp::put(entry.key(), entry.value(), None)));
         if self.0.is_empty() {
             // Nodes write these at any moment, so some may have come since the list was read.
-            let prefixes =
-                ["/contrail/catalog/ledger-", "/contrail/catalog/marks/", "/contrail/ledger/"];
-            changes.extend(
-                prefixes.map(|it| TxnOp::delete(it, Some(DeleteOptions::new().with_prefix()))),
-            );
+            changes.extend(contrail_etcd::empty(&[]));
         }
         // A late repeat of this write does nothing.
         let once = format!("/restored/{}", rand::random::<u64>());
@@ -72,6 +72,24 @@ impl Snapshot {
         let is_first = Compare::version(once, CompareOp::Equal, 0);
         etcd.txn(Txn::new().when([is_first]).and_then(changes)).await.unwrap();
     }
+}
+
+pub(crate) async fn await_migration(etcd: &Etcd) {
+    let is_disposable = async || matches!(etcd.get(DISPOSABLE_KEY).await, Ok(Some(_)));
+    eventually("the store has all that etcd has", is_disposable).await;
+}
+
+/// As `contrail cluster restore` does, but without waiting for the nodes.
+pub(crate) async fn import(etcd: &Etcd, backup: impl Iterator<Item = (&str, &[u8])>) {
+    let puts = backup.map(|(key, value)| TxnOp::put(imported_key(key), value, None));
+    for put in puts.chain([TxnOp::put(IMPORT_READY_KEY, "", None)]) {
+        etcd.txn(Txn::new().and_then([put])).await.unwrap();
+    }
+}
+
+pub(crate) async fn await_import(etcd: &Etcd) {
+    let is_done = async || matches!(etcd.get(IMPORT_READY_KEY).await, Ok(None));
+    eventually("the backup is restored", is_done).await;
 }
 
 /// As the API's documents say: the request is repeated until its reply calls the revocation safe.
@@ -109,9 +127,7 @@ async fn the_first_list_after_a_rollback_or_a_loss_of_etcd_is_whole() {
     site.client.delete_recording(deleted.parse().unwrap()).await.unwrap();
     let later = site.record_echo(2).await;
     let acknowledged = site.client.recordings().await.unwrap();
-    // An etcd that is emptied gets its queries back only after its backup.
-    let [kept, awaited] = [Ok(QueryState::Done), Err(Some(ErrorCode::UnknownQuery))];
-    for (snapshot, expected) in [(snapshot, kept), (Snapshot::default(), awaited)] {
+    for snapshot in [snapshot, Snapshot::default()] {
         let query = site.client.submit(&later, &echo(2).0).await.unwrap().id;
         assert_answer(&site.client, &query, &echo(2).1).await;
         ended(&site.client, &query).await;
@@ -119,10 +135,8 @@ async fn the_first_list_after_a_rollback_or_a_loss_of_etcd_is_whole() {
         assert_eq!(site.client.recordings().await.unwrap(), acknowledged);
         let state =
             async || site.client.status(&query).await.map(|it| it.state).map_err(|it| it.code());
-        if expected.is_ok() {
-            eventually("the node has entered its round", async || state().await == expected).await;
-        }
-        assert_eq!(state().await, expected);
+        eventually("the query is back", async || state().await == Ok(QueryState::Done)).await;
+        assert_answer(&site.client, &query, &echo(2).1).await;
     }
 
     let snapshot = Snapshot::take(&etcd).await;
@@ -183,9 +197,8 @@ async fn a_revoked_token_stays_revoked_after_a_rollback_and_an_old_backup() {
     // A backup is restored once the rebuild has ended.
     Snapshot::default().restore(&etcd).await;
     site.client.recordings().await.unwrap();
-    let backup = snapshot.0.iter().filter(|entry| entry.key().starts_with(b"/contrail/tokens"));
-    let puts = backup.map(|entry| TxnOp::put(entry.key(), entry.value(), None));
-    etcd.txn(Txn::new().and_then(Vec::from_iter(puts))).await.unwrap();
+    snapshot.import(&etcd).await;
+    await_import(&etcd).await;
     assert_only_valid_works().await;
 }
 
@@ -202,7 +215,7 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
     revoke(&site, &tokens[0].token.id).await;
     snapshot.restore(&etcd).await;
     assert_eq!(code(revoked.cluster().await), ErrorCode::Unauthenticated);
-    let is_noticed = async || etcd.get(contrail_etcd::LOST_KEY).await.unwrap().is_some();
+    let is_noticed = async || etcd.era().await.unwrap() > Era::default();
     eventually("the loss is noticed", is_noticed).await;
     replace_node(&site).await;
     // The pruning of marks may have noticed it first, and the node then goes by its last look for up to a second.
@@ -251,8 +264,9 @@ async fn no_query_is_adopted_and_no_token_is_called_unknown_during_a_recovery() 
     let reply = under_way.await.unwrap().unwrap();
     assert_eq!(reply.status(), reqwest::StatusCode::SERVICE_UNAVAILABLE);
     tokio::time::sleep(Duration::from_secs(5)).await;
-    let record = etcd.get(&format!("/contrail/queries/{query}")).await.unwrap().unwrap();
-    let attempts = record.json::<serde_json::Value>().unwrap()["attempts"].as_u64().unwrap();
+    let record = etcd.get(&format!("/contrail/queries/{query}")).await.unwrap();
+    let attempts = record.map(|it| it.json::<serde_json::Value>().unwrap()["attempts"].clone());
+    let attempts = attempts.map_or(0, |attempts| attempts.as_u64().unwrap());
     assert!(attempts <= done.attempts.into(), "the query has run again");
 
     etcd.txn(Txn::new().and_then([TxnOp::delete(rebuilder, None)])).await.unwrap();
@@ -285,13 +299,8 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
     for readers in [&["user:leaver".into(), "user:removed".into()][..], &["user:leaver".into()]] {
         owner.set_readers(run, &ClaimChoice::default(), readers).await.unwrap();
     }
-    let folder = site.cluster.client_file().parent().unwrap().display().to_string();
-    let operate = async |action: &str, input: &str| {
-        site.ok(&format!("cluster {action} --dir {folder}"), input).await
-    };
-    let mut session = sign_on(&site.client, "hers", OWNER).await.unwrap();
     let signed_out = sign_on(&site.client, "hers", OWNER).await.unwrap();
-    let mut backup = operate("backup", "").await;
+    let mut backup = Snapshot::once_started(&etcd).await;
     eventually("she is signed out", async || {
         !signed_out.end_session().await.is_ok_and(|it| it.pending)
     })
@@ -302,7 +311,7 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
         let later = site.token_for("since-the-backup").await.token;
         let unstored = site.token_for("at-the-last-moment").await.token;
         Snapshot::default().restore(&etcd).await;
-        let mut sessions = vec![session.clone()];
+        let mut sessions = Vec::new();
         for step in steps.split(' ') {
             match step {
                 "stop" => node.kill().await.unwrap(),
@@ -312,20 +321,21 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
                 }
                 "pause" => site.on(GATEWAYS, TestCluster::pause),
                 "resume" => site.on(GATEWAYS, TestCluster::resume),
-                "restore" => drop(operate("restore", &backup).await),
+                "restore" => backup.import(&etcd).await,
                 _ => {
                     site.client.rebuild_catalog(|_| ()).await.unwrap();
                     client_of(&OWNER.to_lowercase()).await.recording(run).await.unwrap();
                     let heir = sign_on(&site.client, "an heir's", OWNER).await.map(drop);
                     assert_eq!(code(heir), ErrorCode::Forbidden, "{steps}");
-                    session = sign_on(&site.client, "hers", &OWNER.to_uppercase()).await.unwrap();
-                    sessions.push(session.clone());
+                    let session = sign_on(&site.client, "hers", &OWNER.to_uppercase()).await;
+                    sessions.push(session.unwrap());
                 }
             }
             let impatient = site.client.clone().with_retry_timeout(Duration::ZERO);
             let heir = sign_on(&impatient, "an heir's", &OWNER.to_lowercase()).await;
             assert!(heir.is_err(), "another account has her name after {step} of: {steps}");
         }
+        await_import(&etcd).await;
         assert!(site.client.tokens().await.unwrap().contains(&later), "{steps}");
         let is_back = async || site.client.tokens().await.unwrap().contains(&unstored);
         eventually("the token that only the node's disk had is back", is_back).await;
@@ -335,7 +345,7 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
         assert_eq!(code(signed_out.recording(run).await), ErrorCode::Unauthenticated, "{steps}");
         assert_eq!(code(removed.recording(run).await), ErrorCode::Forbidden, "{steps}");
         assert_eq!(code(leaver.recording(run).await), ErrorCode::Unauthenticated, "{steps}");
-        backup = operate("backup", "").await;
+        backup = Snapshot::take(&etcd).await;
     }
 }
 
@@ -353,5 +363,5 @@ async fn an_acknowledged_query_outlasts_a_rollback_of_all_of_etcd() {
     site.through_as(0, &token.secret).session().await.unwrap();
     assert_eq!(site.client.status(&query).await.unwrap().state, done.state);
     assert_answer(&site.client, &query, &echo(1).1).await;
-    assert!(etcd.get(contrail_etcd::LOST_KEY).await.unwrap().is_some(), "it went unnoticed");
+    assert!(etcd.era().await.unwrap() > Era::default(), "it went unnoticed");
 }

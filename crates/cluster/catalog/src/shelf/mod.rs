@@ -78,10 +78,12 @@ impl Shelf {
         Shelf { user, ..self.clone() }
     }
 
-    /// See [`Catalog::lineage`]. It may be out of date, and so is good for finding shared work, but not for saying
+    /// See [`Catalog::proved_lineage`]. It may be out of date, and so is good for finding shared work, but not for saying
     /// which run has the recording now. One that has been deleted, and is kept for its queries, belongs to no run.
     pub async fn lineage(&self, id: RecordingId) -> Result<Option<Lineage>, Arc<crate::Error>> {
-        match self.lineages.try_get_with(id, self.source.catalog.lineage(id)).await {
+        let catalog = &self.source.catalog;
+        let read = async { catalog.proved_lineage(&catalog.describe(id).await?).await };
+        match self.lineages.try_get_with(id, read).await {
             Err(error) if matches!(*error, crate::Error::UnknownRecording(_)) => Ok(None),
             outcome => outcome,
         }

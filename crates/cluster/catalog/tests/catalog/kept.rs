@@ -1,6 +1,6 @@
 //! Recordings that were deleted under a query, and an etcd that goes back to before that query.
 
-use contrail_catalog::{LEDGER_OPEN_KEY, pin, unpin};
+use contrail_catalog::{pin, unpin};
 use contrail_etcd::{Txn, TxnOp};
 
 use crate::fixture::{Commands, Fixture, Sample, user};
@@ -23,11 +23,6 @@ async fn a_deleted_run_waits_for_each_query_that_a_rollback_has_lost_and_goes_wi
     let queries = [("a", &lengths[1]), ("b", &lengths[1]), ("c", &lengths[2])];
     for known_lengths in 0..=3 {
         fixture.reset().await;
-        fixture
-            .etcd
-            .txn(Txn::new().and_then([TxnOp::put(LEDGER_OPEN_KEY, "", None)]))
-            .await
-            .unwrap();
         let catalog = &fixture.catalog;
         let upload = lengths[0].stage(catalog).await;
         let mut backups = vec![fixture.back_up().await];

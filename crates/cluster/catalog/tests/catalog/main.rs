@@ -4,6 +4,7 @@
 mod claims;
 mod dating;
 mod doubled;
+mod doubts;
 mod fixture;
 mod fresh;
 mod growing;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use contrail_catalog::{Catalog, Entry, Error, Revocation, restored_revocations};
-use contrail_etcd::{LOST_KEY, Txn, TxnOp};
+use contrail_etcd::{Era, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_settings::Durability;
 use futures::StreamExt;
@@ -22,18 +22,18 @@ use crate::races::Pause;
 /// Only there to turn a hang into a failure.
 const LIMIT: Duration = Duration::from_secs(120);
 
-fn new_node(fixture: &Fixture) -> Catalog {
+pub(crate) fn new_node(fixture: &Fixture) -> Catalog {
     Catalog::new(fixture.etcd.clone(), fixture.store.clone(), Durability::Vouched)
 }
 
 /// What a node does in the background. Dropping the handle is the node's death.
-fn run(node: &Catalog) -> AbortOnDropHandle<((), ())> {
+pub(crate) fn run(node: &Catalog) -> AbortOnDropHandle<((), ())> {
     let (checking, rebuilding) =
         (node.clone().keep_checking_etcd(), node.clone().keep_rebuilding());
     AbortOnDropHandle::new(tokio::spawn(futures::future::join(checking, rebuilding)))
 }
 
-async fn eventually(holds: impl AsyncFn() -> bool) {
+pub(crate) async fn eventually(holds: impl AsyncFn() -> bool) {
     let poll = async {
         while !holds().await {
             sleep(Duration::from_millis(20)).await;
@@ -43,7 +43,7 @@ async fn eventually(holds: impl AsyncFn() -> bool) {
 }
 
 /// The first list that the node would give.
-async fn believed_list(node: &Catalog) -> Vec<Entry> {
+pub(crate) async fn believed_list(node: &Catalog) -> Vec<Entry> {
     let _running = run(node);
     eventually(async || node.check_etcd_now().await.is_ok()).await;
     let mut claims = node.list().await.unwrap();
@@ -52,7 +52,7 @@ async fn believed_list(node: &Catalog) -> Vec<Entry> {
 }
 
 /// The node's first verdict on etcd. Until it has one, as when etcd stalls, it tells its clients to ask again.
-async fn verdict(node: &Catalog) -> Result<(), Error> {
+pub(crate) async fn verdict(node: &Catalog) -> Result<(), Error> {
     let ask = async {
         loop {
             match node.check_etcd_now().await {
@@ -68,7 +68,7 @@ async fn revoke(node: &Catalog, revocation: &Revocation) -> bool {
     node.revoke(revocation, TxnOp::put("/token", "", None)).await.unwrap()
 }
 
-async fn assert_rebuilding(node: &Catalog) {
+pub(crate) async fn assert_rebuilding(node: &Catalog) {
     let outcome = verdict(node).await;
     assert!(matches!(outcome, Err(Error::Rebuilding(_))), "{outcome:?}");
 }
@@ -369,7 +369,7 @@ async fn many_marks_at_once_order_no_rebuild_and_do_not_pile_up_in_the_store() {
     futures::stream::iter(0..300).for_each_concurrent(16, mark).await;
     verdict(&new_node(&fixture)).await.unwrap();
     eventually(async || fixture.store.list(Some(&"marks".into())).count().await <= 8).await;
-    assert!(fixture.etcd.get(LOST_KEY).await.unwrap().is_none());
+    assert_eq!(fixture.etcd.era().await.unwrap(), Era::default());
 }
 
 #[tokio::test(flavor = "multi_thread")]

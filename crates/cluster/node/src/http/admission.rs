@@ -28,6 +28,7 @@ use crate::quota::Permit;
 use crate::rollbacks::EtcdCheck;
 use crate::service::Service;
 use crate::stored::unavailable;
+use crate::tokens::UNKNOWN_TOKEN;
 
 /// A request's slot covers a body of up to this size, each way.
 const SMALL_BODY_BYTES: u64 = 64 << 10;
@@ -181,6 +182,7 @@ pub(super) async fn admit(
         }
         outcome => outcome?,
     };
+    let era = service.etcd_era();
     let ends_own_token = revokes_own(&request, &token);
     let slot = match service.quotas().requests.try_take(&token.user, 1) {
         Ok(slot) => slot,
@@ -215,6 +217,9 @@ pub(super) async fn admit(
         let response = with_reason_for_absence(&*service, &entry.note, handle.await).await;
         if needs_sound_etcd {
             service.check_etcd(check_before(&response, is_list)).await?;
+            if service.etcd_era() != era {
+                return Err(unavailable("etcd was rebuilt during the request"));
+            }
         }
         Ok(response)
     };
@@ -225,6 +230,7 @@ pub(super) async fn admit(
         guard.clone(),
         connection.clone(),
         clearance.clone(),
+        needs_sound_etcd,
     ));
     let outcome = tokio::select! {
         outcome = handle => outcome,
@@ -284,7 +290,10 @@ async fn identify(
         return Err(refusal);
     }
     let outcome = service.authenticate(secret).await;
-    if needs_sound_etcd && outcome.is_err() {
+    // A rebuild may be about to bring the token back.
+    if outcome.as_ref().is_err_and(|error| error.message == UNKNOWN_TOKEN) {
+        service.check_etcd(EtcdCheck::Fresh).await?;
+    } else if needs_sound_etcd && outcome.is_err() {
         service.check_etcd(EtcdCheck::Recent).await?;
     }
     let token = outcome?;
@@ -338,6 +347,7 @@ async fn until_withdrawn(
     guard: Option<Guard>,
     connection: Arc<Connection>,
     clearance: Arc<Clearance>,
+    needs_sound_etcd: bool,
 ) -> ApiError {
     // The inner error is a withdrawal, and the outer one says that nobody can tell.
     let judge = || async {
@@ -356,6 +366,9 @@ async fn until_withdrawn(
     loop {
         connection.note_activity();
         sleep(RIGHTS_CHECK_INTERVAL).await;
+        if needs_sound_etcd && service.is_rebuilding() {
+            return unavailable("etcd is being rebuilt");
+        }
         match judge().await {
             Ok(Ok(())) => clearance.renew(),
             // An etcd that has gone back lacks the tokens and readers that came later.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use contrail_api::ApiError;
 use contrail_catalog::Catalog;
-use contrail_etcd::{Etcd, Txn};
+use contrail_etcd::Etcd;
 use contrail_peers::Roster;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
@@ -22,7 +22,7 @@ use super::{Entry, Ledger, Summary, shares};
 use crate::audit::AuditLog;
 use crate::queries::{lost_jobs, restore_jobs};
 use crate::stored::unavailable;
-use crate::tokens::Tokens;
+use crate::tokens::{self, Tokens};
 
 /// An audit entry may wait for a write beside this, and must be in the audit log within five seconds.
 const MERGE_INTERVAL: Duration = Duration::from_secs(4);
@@ -63,15 +63,21 @@ impl Keeper {
 
     /// Gives etcd every entry of the store that it lacks.
     pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
-        if !self.open_unless_emptied().await? {
-            return Ok(());
-        }
         let mut survey =
             Survey { index: Index::with_rounds(), keeps_order: true, ..Survey::default() };
         survey.index.refresh(&self.ledger.objects).await?;
         if survey.index.gaps > UNREADABLE_OBJECTS_MAX {
             return Err(unavailable("the store fails on several objects of the ledger"));
         }
+        self.compare(&mut survey).await
+    }
+
+    /// Like [`Keeper::catch_up`], but only for tokens.
+    pub(crate) async fn catch_up_on_tokens(&self) -> Result<(), ApiError> {
+        let mut survey = Survey { index: Index::with_rounds(), ..Survey::default() };
+        survey.index.refresh(&self.ledger.objects).await?;
+        let summaries = survey.index.live().into_iter().map(|place| place.line.summary.clone());
+        survey.compared = summaries.filter(|it| !it.subject.starts_with(tokens::PREFIX)).collect();
         self.compare(&mut survey).await
     }
 
@@ -129,10 +135,6 @@ impl Keeper {
                 continue;
             }
             let chores = async {
-                if !self.is_open().await? {
-                    survey.compared.clear();
-                    return self.open().await;
-                }
                 if is_due(&mut compare_all_at, FULL_COMPARISON_INTERVAL) {
                     survey.compared.clear();
                 }
@@ -143,7 +145,7 @@ impl Keeper {
                 } else if is_due(&mut compact_at, COMPACTION_INTERVAL) {
                     self.compact(&mut survey).await?;
                 }
-                Ok(())
+                Ok::<(), ApiError>(())
             };
             if let Err(error) = chores.await {
                 tracing::debug!(%error, "cannot look after the ledger now");
@@ -212,10 +214,6 @@ impl Keeper {
             try_join_all(some.iter().map(|division| division.enter(&self.etcd))).await?;
         }
         Ok(())
-    }
-
-    pub(super) async fn write(&self, change: Txn) -> Result<(), ApiError> {
-        self.etcd.txn(change).await.map(drop).map_err(unavailable)
     }
 }
 

@@ -9,8 +9,8 @@
 //! when its subject expires, and never because etcd lacks the subject.
 
 mod compaction;
+mod copying;
 mod entry;
-mod gate;
 mod index;
 mod keeper;
 mod objects;
@@ -33,7 +33,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::entry::{Entry, Stage, Summary, sound_lines};
-pub(crate) use self::gate::is_open;
 pub(crate) use self::keeper::Keeper;
 #[cfg(test)]
 pub(crate) use self::keeper::Survey;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use contrail_api::{AuditEntry, AuditFilter, AuditedAction, ErrorCode, NewToken, QueryState};
 use contrail_catalog::Catalog;
 use contrail_engine::QueryId;
-use contrail_etcd::{Compare, CompareOp, KeyValue, LOST_KEY, Lease, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, KeyValue, Lease, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Peer, PeerId};
 use contrail_query::{Policy, Query, Range};
@@ -44,7 +44,7 @@ impl Node {
         let node = Node::start(cluster.into(), Arc::default()).await;
         node.write(TxnOp::put(format!("/contrail/catalog/lengths/{RECORDING}/0"), "", None)).await;
         tokio::spawn(node.keeper.catalog.clone().keep_rebuilding());
-        node.open().await;
+        eventually(async || node.keeper.catalog.check_etcd_now().await.is_ok()).await;
         node
     }
 
@@ -62,11 +62,6 @@ impl Node {
             query_store,
             keeper: Keeper { ledger, audit, catalog, etcd, tokens },
         }
-    }
-
-    async fn open(&self) {
-        eventually(async || self.keeper.open().await.is_ok()).await;
-        self.keeper.catch_up().await.unwrap();
     }
 
     async fn write(&self, change: TxnOp) {
@@ -381,11 +376,8 @@ async fn a_query_that_ends_before_older_ones_come_back_displaces_none_and_expire
     let old = node.answer(&node.ask("old").await).await;
     node.store_and_merge().await;
     node.roll_back(&snapshot).await;
-    node.write(TxnOp::delete("/contrail/catalog/ledger-open", None)).await;
     node.answer(&node.ask("new").await).await;
     node.store_and_merge().await;
-    // As `restore` does at its end.
-    node.write(TxnOp::put("/contrail/catalog/ledger-open", "", None)).await;
     node.keeper.catch_up().await.unwrap();
     assert_eq!(node.query_store.expired(0, 1).await.unwrap(), [old]);
 }
@@ -420,16 +412,12 @@ async fn a_user_whose_entries_fill_their_share_of_the_store_is_refused_until_the
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_emptied_etcd_gets_the_ledger_only_once_it_awaits_no_backup() {
+async fn an_emptied_etcd_gets_the_ledger_with_no_backup() {
     let node = Node::of_new_cluster().await;
     let id = node.answer(&node.ask("key").await).await;
     node.roll_back(&[]).await;
     node.store_and_merge().await;
-    node.open().await;
-    assert_eq!(node.state(id).await, Err(ErrorCode::UnknownQuery));
-
-    node.write(TxnOp::delete(LOST_KEY, None)).await;
-    node.open().await;
+    node.keeper.catch_up().await.unwrap();
     assert_eq!(node.state(id).await, Ok(QueryState::Done));
 }
 
@@ -491,22 +479,4 @@ async fn a_rollback_gives_no_session_its_groups_back_and_hides_none_from_a_revoc
     assert!(!tokens.stops_work(&fay.token.id, "fay", 0).await.unwrap());
     tokens.revoke(&fay.token.id).await.unwrap();
     assert!(tokens.stops_work(&fay.token.id, "fay", 0).await.unwrap());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_etcd_that_goes_back_to_before_the_ledger_began_gets_its_entries() {
-    let node = Node::of_new_cluster().await;
-    let mut snapshot = node.snapshot().await;
-    snapshot.retain(|entry| !entry.key_str().unwrap().contains("/ledger-"));
-    let id = node.answer(&node.ask("done").await).await;
-    node.store_and_merge().await;
-    node.keep_house().await;
-    node.roll_back(&snapshot).await;
-    eventually(async || {
-        _ = node.keeper.catalog.check_etcd_now().await;
-        matches!(node.keeper.etcd.get(LOST_KEY).await, Ok(Some(_)))
-    })
-    .await;
-    node.keeper.catch_up().await.unwrap();
-    assert_eq!(node.state(id).await, Ok(QueryState::Done));
 }

@@ -94,7 +94,7 @@ use self::links::WaitingLinks;
 pub(crate) use self::local::LocalQueries;
 use self::quarantine::Quarantine;
 pub(crate) use self::query_store::{
-    DivisionEntry, JobEntry, PAGE_MEMORY_BYTES, lost_jobs, restore_jobs, unknown_query,
+    DivisionEntry, JobCopier, JobEntry, PAGE_MEMORY_BYTES, lost_jobs, restore_jobs, unknown_query,
 };
 use self::query_store::{QuerySnapshot, QueryStore};
 use self::quick::QuickMemory;

@@ -9,7 +9,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use contrail_answers::PartStore;
 use contrail_api::{ApiError, ErrorCode};
@@ -107,6 +107,18 @@ impl Queries {
         tokio::join!(adopt, expire, sweep, find_strays, store_owed);
     }
 
+    /// A step of a rebuild, which comes after the jobs. They would otherwise begin their retention again.
+    pub(crate) async fn restore_ages(&self) -> Result<(), ApiError> {
+        let retention = Duration::from_secs(self.parts.limits.query_retention_seconds);
+        let calendar = Calendar::new(self.etcd.clone(), retention);
+        if calendar.exists().await? {
+            return Ok(());
+        }
+        let store_time = self.parts.catalog.store_time().await.map_err(unavailable)?;
+        let now = store_time.min(SystemTime::now()).duration_since(UNIX_EPOCH).unwrap_or_default();
+        calendar.restore(&self.query_store.endings().await?, now.as_millis() as u64).await
+    }
+
     /// Call it between reading etcd and acting on what it said.
     pub(super) async fn check_etcd(&self) -> Result<(), ApiError> {
         self.parts.catalog.check_etcd_now().await.map_err(unavailable)
@@ -129,6 +141,9 @@ impl Queries {
     }
 
     async fn expire(&self, calendar: &mut Calendar) -> Result<(), ApiError> {
+        if self.parts.catalog.check_etcd().await.is_err() {
+            return Ok(());
+        }
         let horizon = calendar.turn().await?;
         let kept = self.parts.limits.queries_kept;
         let expired = self.query_store.expired(horizon, kept).await?;

@@ -37,6 +37,7 @@ impl StreamRegistry {
         let listing = store.list(Some(&stored_graph_folder(id.policy)));
         let paths: Vec<_> = listing.map_ok(|object| object.location).try_collect().await?;
         self.ledger.remove(id).await?;
+        self.delete_stored_tip(id).await?;
         let deletions = store.delete_stream(stream::iter(paths).map(Ok).boxed());
         Ok(deletions.map_ok(drop).try_collect().await?)
     }
@@ -74,7 +75,7 @@ impl StreamRegistry {
             let Some(record) = &seen.record.value else { continue };
             let Some(&kept_from) = claims.get(&record.claim) else {
                 // The claim may be newer than the list.
-                if self.catalog.entry(record.claim).await?.is_none() {
+                if self.catalog.confirmed_entry(record.claim).await?.is_none() {
                     self.remove(id).await?;
                 }
                 continue;
@@ -108,6 +109,7 @@ impl StreamRegistry {
     /// For a run that has been deleted. What a follower stores meanwhile goes with the catalog's next cleaning.
     pub(super) async fn remove(&self, id: StreamId) -> anyhow::Result<()> {
         self.ledger.remove(id).await?;
+        self.delete_stored_tip(id).await?;
         Ok(self
             .catalog
             .remove_derived(RecordingId(id.run), &stored_graph_folder(id.policy))

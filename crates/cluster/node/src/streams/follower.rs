@@ -12,7 +12,7 @@ use contrail_engine::{Advance, Failure, Goal, Halt, Stream, StreamId};
 use contrail_etcd::{Lease, Txn, TxnOp};
 use contrail_machine::Span;
 use contrail_recording::{Ending as RunEnding, RecordingId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::adoption::is_fit_to_follow;
 use super::ledger::Snapshot;
@@ -20,6 +20,7 @@ use super::lengths::span_of;
 use super::needless::{self, Needless};
 use super::ownership::Ownership;
 use super::record::{Record, Stop};
+use super::stored_tips::STORING_INTERVAL;
 use super::{HOLD_LIFE, StreamRegistry};
 use crate::Node;
 
@@ -55,6 +56,8 @@ pub(super) struct Follower<'a> {
     record: Record,
     revision: i64,
     written_at: Instant,
+    /// The revision of the record that the store has a copy of, and when that was last tried.
+    stored: Option<(i64, Instant)>,
     /// As of the last look.
     seen: Snapshot,
     newest: Newest,
@@ -163,6 +166,7 @@ impl<'a> Follower<'a> {
             record,
             revision: seen.record.revision,
             written_at: now,
+            stored: None,
             seen,
             newest,
             goal,
@@ -238,7 +242,24 @@ impl<'a> Follower<'a> {
             self.ownership.release(&registry.ledger).await;
         }
         self.pin_lengths(stream).await?;
+        if self.stored.is_none_or(|(_, tried_at)| tried_at.elapsed() >= STORING_INTERVAL) {
+            self.store_tip().await;
+        }
         if stream.is_at_rest() { self.rest().await } else { Ok(true) }
+    }
+
+    /// A failure costs only a relinking, and only if etcd is rebuilt before the next success.
+    async fn store_tip(&mut self) {
+        let mut revision = self.stored.map_or(0, |(revision, _)| revision);
+        if revision == self.revision {
+            return;
+        }
+        let member = self.newest.is_of_run.then_some(&self.newest.entry.length);
+        let store = self.node.streams.store_tip(self.id, &self.record, member);
+        if matches!(timeout(STORING_INTERVAL, store).await, Ok(Ok(()))) {
+            revision = self.revision;
+        }
+        self.stored = Some((revision, Instant::now()));
     }
 
     fn aim(&mut self, stream: &Stream, newest: Newest) {
@@ -287,6 +308,9 @@ impl<'a> Follower<'a> {
                 .replace_and_delete(Record { kept_from, ..self.record.successor() })
                 .await);
         }
+        if is_finished {
+            self.store_tip().await;
+        }
         Ok(!is_finished || !self.node.streams.ledger.retire(self.id, &self.seen).await?)
     }
 
@@ -331,7 +355,9 @@ impl<'a> Follower<'a> {
         if let Some(Stop { reason, .. }) = &record.stop {
             tracing::warn!(stream = %self.id, reason, "a run is no longer linked");
         }
-        self.replace(record).await;
+        if self.replace(record).await {
+            self.store_tip().await;
+        }
         Ok(if has_failed { Ending::Failed } else { Ending::Left })
     }
 }
@@ -344,7 +370,7 @@ impl Newest {
         claim: UploadId,
         last: Option<&Newest>,
     ) -> anyhow::Result<Option<Newest>> {
-        let Some(entry) = registry.catalog.entry(claim).await? else {
+        let Some(entry) = registry.catalog.confirmed_entry(claim).await? else {
             return registry.remove(id).await.map(|()| None);
         };
         let is_of_run = match last.filter(|last| last.entry.length.id == entry.length.id) {

@@ -275,7 +275,11 @@ fn key(prefix: &str, id: StreamId) -> String {
 }
 
 fn id_in(prefix: &str, found: &KeyValue) -> Option<StreamId> {
-    let (run, policy) = found.key_str().ok()?.strip_prefix(prefix)?.split_once('/')?;
+    parse_id(found.key_str().ok()?.strip_prefix(prefix)?)
+}
+
+pub(super) fn parse_id(text: &str) -> Option<StreamId> {
+    let (run, policy) = text.split_once('/')?;
     let policy = Policy::ALL.into_iter().find(|known| known.name() == policy)?;
     Some(StreamId { run: hex::FromHex::from_hex(run).ok()?, policy })
 }

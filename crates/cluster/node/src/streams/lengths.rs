@@ -79,7 +79,7 @@ impl StreamRegistry {
             Err(Error::UnknownRecording(_)) => return Ok(None),
             entry => entry?,
         };
-        let lineage = self.catalog.lineage_in(entry.folder, length).await?;
+        let lineage = self.catalog.proved_lineage(&entry).await?;
         self.shelf.note_lineage(length, lineage).await;
         Ok(lineage.map(|lineage| Located { stream: StreamId { run: lineage.run, policy }, entry }))
     }

@@ -14,6 +14,7 @@ mod ownership;
 mod reading;
 mod record;
 mod status;
+mod stored_tips;
 #[cfg(test)]
 mod tests;
 

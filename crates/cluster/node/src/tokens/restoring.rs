@@ -3,18 +3,21 @@
 use std::time::Instant;
 
 use contrail_api::{ApiError, ErrorCode};
+use contrail_catalog::Revocation;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, TableCopy, Tokens, key};
+use super::{Entry, PREFIX, TableCopy, Tokens, key};
 use crate::ledger::{self, Stage, Summary};
+use crate::migration::Source;
 use crate::queries::unix_milliseconds;
 use crate::sign_on::Membership;
-use crate::stored::unavailable;
+use crate::stored::{decode, unavailable};
 
 /// A token's entry stays so long after its expiry, in case some clock is wrong.
 const KEPT_FOR_SECONDS: u64 = 7 * 86_400;
 /// A demotion goes with its token's entry. This is for one whose token is older than the ledger.
 const DEMOTION_KEPT_FOR_SECONDS: u64 = 366 * 86_400;
+const TOKENS_PER_PAGE: i64 = 1000;
 
 /// A token as it was issued.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +47,21 @@ impl Tokens {
         found.map(drop).ok_or_else(|| unavailable("etcd has just lost the token; ask again"))
     }
 
+    /// The ledger's entries for all tokens of a source, and their revocations.
+    pub(crate) async fn all_in(
+        &self,
+        source: Source,
+    ) -> Result<(Vec<ledger::Entry>, Vec<Revocation>), ApiError> {
+        let found = self.etcd.list_in_pages(&source.key(PREFIX), TOKENS_PER_PAGE).await;
+        // A damaged entry lets nobody in, so nothing is lost with it.
+        let entries: Vec<Entry> = found.map_err(unavailable)?.iter().flat_map(decode).collect();
+        let revoked = entries.iter().filter(|entry| entry.token.revoked);
+        let revocations = revoked.map(Entry::revocation).collect();
+        let issued = |entry| TokenEntry { entry, issued_unix_milliseconds: unix_milliseconds() };
+        let entries = entries.into_iter().map(|entry| ledger::Entry::Token(issued(entry).into()));
+        Ok((entries.collect(), revocations))
+    }
+
     /// Enters those of the tokens that etcd has lost.
     pub(crate) async fn restore(&self, mut tokens: Vec<TokenEntry>) -> Result<(), ApiError> {
         if tokens.is_empty() {
@@ -68,7 +86,7 @@ impl Tokens {
             entry.sign_out();
             entry.was_lost = true;
         }
-        let conditions = vec![entry.is_new(), ledger::is_open()];
+        let conditions = vec![entry.is_new()];
         // Once etcd is believed without the token, a revocation of all that are like it passes it over.
         let may_have_meant_it = |other: &Entry| {
             other.revoked_unix_milliseconds >= Some(lost.issued_unix_milliseconds)

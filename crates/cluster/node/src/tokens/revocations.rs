@@ -3,7 +3,7 @@
 //! Until the store has a revocation, every node that has seen it keeps it, and applies it again if etcd loses it.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, RevokedToken, Token};
 use contrail_catalog::{Revocation, restored_revocations};
@@ -123,18 +123,8 @@ impl Tokens {
     ) -> Result<Option<RevokedToken>, ApiError> {
         let hash = secret.hash();
         let entry = self.copy().and_then(|copy| copy.by_id.get(&hash[..ID_LENGTH]).cloned());
-        let Some(entry) = entry.filter(|entry| entry.hash == hash) else {
-            let reason = "etcd has lost data, and this token cannot be ended until an operator has \
-                          restored that, or accepted the loss";
-            let may_return = self.copy().is_some_and(|copy| copy.awaits_restore);
-            return if may_return { Err(unavailable(reason)) } else { Ok(None) };
-        };
+        let Some(entry) = entry.filter(|entry| entry.hash == hash) else { return Ok(None) };
         Ok(Some(self.describe_revoked(entry.token).await?).filter(|revoked| revoked.pending))
-    }
-
-    /// Of every token that etcd has as revoked or signed out.
-    pub(crate) async fn revocations(&self) -> Result<Vec<Revocation>, ApiError> {
-        Ok(self.copy_as_of(Instant::now()).await?.revocations().collect())
     }
 
     /// Ends the tokens whose entries are older than a revocation that a rebuild found in the store, or
@@ -170,7 +160,7 @@ impl Entry {
         self.why_ended().is_none().then(|| self.revocation().note_as_pending())
     }
 
-    fn revocation(&self) -> Revocation {
+    pub(super) fn revocation(&self) -> Revocation {
         let revoked_at = self.revoked_unix_milliseconds.unwrap_or(0);
         Revocation {
             token: self.token.id.clone(),

@@ -34,10 +34,6 @@ fn another_node(cluster: &TestCluster, tokens: &Tokens) -> Tokens {
     tokens_on(tokens.etcd.clone(), tokens.catalog.clone(), &cluster.node_settings(1).unwrap())
 }
 
-pub(crate) fn catalog_of(tokens: &Tokens) -> &Catalog {
-    &tokens.catalog
-}
-
 /// The limit only turns a hang into a failure.
 pub(crate) async fn eventually(holds: impl AsyncFn() -> bool) {
     let poll = async {
@@ -445,10 +441,4 @@ async fn no_session_ends_without_a_revocation_while_a_backup_can_bring_it_back()
         session_of_ann(tokens, 7200).await;
     }
     assert!(tokens.catalog.has_pending_revocation(&oldest.token.id).await.unwrap());
-
-    let unknown = Secret::generate();
-    assert!(tokens.pending_revocation(&unknown).await.unwrap().is_none());
-    tokens.etcd.txn(Txn::new().and_then([TxnOp::put(LOST_KEY, "", None)])).await.unwrap();
-    tokens.list().await.unwrap();
-    assert_eq!(tokens.pending_revocation(&unknown).await.unwrap_err().code, ErrorCode::Unavailable);
 }

@@ -1,23 +1,26 @@
 //! Finding and forgetting what nobody needs any more: old queries, and the notes of parts to delete.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use contrail_api::ApiError;
 use contrail_catalog::Catalog;
 use contrail_engine::QueryId;
 use contrail_etcd::{GetOptions, SortOrder, SortTarget, Txn, TxnOp};
+use futures::future::try_join_all;
 
 use super::keys::{
     ANSWERS, DIVISIONS, ENDED, ENDED_LINKS, LEFTOVERS, MARKS, QUERIES, RUNNING, STRAYS,
     answer_sizes_prefix, ended_prefix, id_in, key, large_prefix, past_links_prefix, trace_name,
 };
-use super::{QuerySnapshot, QueryStore, free_key};
+use super::{QuerySnapshot, QueryStore, RECORDS_PER_READ, free_key};
+use crate::queries::calendar::Ending;
 use crate::stored::unavailable;
 
 /// How many ended queries one round of expiry compares.
 const ENDED_READ_MAX: i64 = 100_000;
 const KEYS_PER_PAGE: i64 = 10_000;
+const READS_AT_ONCE: usize = 8;
 const LEFTOVERS_READ_MAX: i64 = 10_000;
 /// Within etcd's limit on the operations of a transaction.
 const STRAYS_PER_WRITE: usize = 120;
@@ -59,6 +62,28 @@ impl QueryStore {
             expired.extend(oldest.filter(|&place| (place as u64) < surplus));
         }
         expired.into_iter().map(|place| id_in(&entries[place])).collect()
+    }
+
+    /// Of every job that is to expire.
+    pub(in crate::queries) async fn endings(&self) -> Result<Vec<Ending>, ApiError> {
+        let mut revisions = HashMap::new();
+        for prefix in [ENDED, ENDED_LINKS] {
+            let ended =
+                self.etcd.list_in_pages(prefix, KEYS_PER_PAGE).await.map_err(unavailable)?;
+            revisions
+                .extend(ended.iter().flat_map(|it| Some((id_in(it).ok()?, it.mod_revision()))));
+        }
+        let ending = |snapshot: QuerySnapshot| {
+            let ending = snapshot.record.state.ending();
+            let unix_milliseconds = ending.map_or(u64::MAX, |ending| ending.unix_milliseconds);
+            Ending { revision: revisions[&snapshot.id], unix_milliseconds }
+        };
+        let (ids, mut endings) = (Vec::from_iter(revisions.keys().copied()), Vec::new());
+        for some in ids.chunks(RECORDS_PER_READ * READS_AT_ONCE) {
+            let reads = some.chunks(RECORDS_PER_READ).map(|ids| self.read_records(ids));
+            endings.extend(try_join_all(reads).await?.into_iter().flatten().map(ending));
+        }
+        Ok(endings)
     }
 
     /// Queries that have ended with no stored answer, and may still have parts in the store.

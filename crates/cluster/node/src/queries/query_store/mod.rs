@@ -5,6 +5,7 @@
 //! one write, another two, a long one some more for its mark, and any a few more each time it changes hands.
 
 mod confirming;
+mod copying;
 mod debts;
 mod expiry;
 mod keys;
@@ -27,6 +28,7 @@ use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
 
 use self::confirming::JobLedger;
+pub(crate) use self::copying::JobCopier;
 pub(super) use self::debts::Debt;
 use self::keys::{
     ANSWERS, LARGE, LEFTOVERS, MARKS, OWNERS, QUERIES, RUNNING, answer_sizes_prefix, ended_prefix,

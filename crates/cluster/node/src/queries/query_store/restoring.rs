@@ -15,7 +15,7 @@ use super::{
     QuerySnapshot, QueryStore, RECORDS_PER_READ, StoredAnswer, disown, end, is_large, put_answer,
     start,
 };
-use crate::ledger::{self, Stage, Summary};
+use crate::ledger::{Stage, Summary};
 use crate::metrics::QueryMetrics;
 use crate::queries::record::{Job, Record};
 use crate::queries::sinks::Division;
@@ -136,6 +136,10 @@ impl JobEntry {
 }
 
 impl DivisionEntry {
+    pub(super) fn new(id: QueryId, division: Division) -> DivisionEntry {
+        DivisionEntry { id, division }
+    }
+
     pub(crate) fn summary(&self) -> Summary {
         Summary { subject: self.key(), stage: Stage::Amendment, ..Summary::default() }
     }
@@ -204,9 +208,7 @@ impl QueryStore {
                 Err(error) => return Err(error),
             };
             let unchanged = Compare::mod_revision(entry.key(), CompareOp::Equal, revision);
-            let restore = Txn::new()
-                .when([unchanged, ledger::is_open()])
-                .and_then(self.changes_for(entry).await?);
+            let restore = Txn::new().when([unchanged]).and_then(self.changes_for(entry).await?);
             if self.txn(restore).await?.succeeded() {
                 tracing::debug!(query = %entry.id, "entered again what etcd had lost of a job");
                 return Ok(());
