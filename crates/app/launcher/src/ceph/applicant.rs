@@ -71,9 +71,6 @@ impl Applicant {
         socket: &str,
     ) -> Result<Applicant> {
         gates::set(session, CLOSED, &BTreeSet::from([id]))?;
-        if !gates::read(session)?.contains_key(&id) {
-            gates::describe(session, id, Gate::default())?;
-        }
         Ok(Applicant {
             id,
             standing,

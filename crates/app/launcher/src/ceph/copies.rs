@@ -79,7 +79,7 @@ impl Confirmer {
         let map = Map::read(session)?;
         if Some(map.epoch) != self.whole_at {
             groups::check_full_copies(session, &map, COPIES_MIN)?;
-            gates::set(session, CLOSED, &gates::left_open(&map, &gates::read(session)?))?;
+            gates::set(session, CLOSED, &gates::left_open(&map))?;
             self.whole_at = Some(map.epoch);
         }
         tallies::note(session, &map, &format!("{}/copies", setup.process.name))

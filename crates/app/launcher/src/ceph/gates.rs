@@ -16,7 +16,6 @@ use super::map::{Map, StorageDaemon};
 
 pub(super) const CLOSED: &str = "noup";
 pub(super) const HELD_UP: &str = "nodown";
-/// A daemon with no entry has a supervisor of an earlier version, which would never open its gate.
 const GATES: Folder = Folder("contrail/storage/gates/");
 
 /// What a supervisor says of the daemon for which it last opened the gate.
@@ -42,9 +41,9 @@ pub(super) fn runs_since(daemon: &StorageDaemon, gates: &BTreeMap<i32, Gate>) ->
 }
 
 /// The daemons that have joined, and could do so again.
-pub(super) fn left_open(map: &Map, gates: &BTreeMap<i32, Gate>) -> BTreeSet<i32> {
+pub(super) fn left_open(map: &Map) -> BTreeSet<i32> {
     let open = map.daemons.iter().filter(|daemon| daemon.is_up() && !daemon.has(CLOSED));
-    open.map(|daemon| daemon.id).filter(|id| gates.contains_key(id)).collect()
+    open.map(|daemon| daemon.id).collect()
 }
 
 pub(super) fn holds_up_any(map: &Map) -> bool {

@@ -69,7 +69,7 @@ impl Plan {
             return Plan::retreat(view);
         }
         let mut plan = Plan { close: abandoned.clone(), ..Plan::default() };
-        plan.close.extend(gates::left_open(&view.map, &view.gates));
+        plan.close.extend(gates::left_open(&view.map));
         plan.mark_down = view.false_entries.clone();
         if pause::has_begun(&view.map, &view.rules) && view.missing([]).is_empty() {
             plan.pause = Some(Pause::End);
