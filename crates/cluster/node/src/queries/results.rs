@@ -116,7 +116,18 @@ impl Drop for Results {
 #[async_trait::async_trait]
 impl PieceSource for Results {
     async fn next(&mut self) -> Piece {
-        self.try_next().await.unwrap_or_else(|error| Piece::Note(Note::Error(error)))
+        let outcome = match self.try_next().await {
+            // An etcd that is being rebuilt lacks queries and recordings. So the reader hears of such a
+            // loss only if a sound etcd shows it again.
+            Err(error) if matches!(error.code, ErrorCode::UnknownQuery | ErrorCode::AnswerLost) => {
+                match self.queries.check_etcd().await {
+                    Ok(()) => self.try_next().await,
+                    Err(doubt) => Err(doubt),
+                }
+            }
+            outcome => outcome,
+        };
+        outcome.unwrap_or_else(|error| Piece::Note(Note::Error(error)))
     }
 }
 
