@@ -46,7 +46,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Half or more of the processes with the role {{ $labels.role }} are not ready."
-          runbook: most etcd members or monitors are down; all hosts lose power
+          runbook: most etcd members are down; most monitors are down; all hosts lose power
 
       - alert: ContrailRejoinGuardWaiting
         expr: contrail_process_waiting{role=~"etcd|monitor"} == 1
@@ -54,7 +54,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.name }} waits for other members. `contrail cluster status` says for which."
-          runbook: it returns, on any disk; most etcd members or monitors are down
+          runbook: it returns, on any disk; most etcd members are down; most monitors are down
 
   - name: contrail-etcd
     rules:
@@ -72,7 +72,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The etcd member at {{ $labels.instance }} has no leader."
-          runbook: the network splits; most etcd members or monitors are down
+          runbook: the network splits; most etcd members are down
 
       - alert: ContrailEtcdNearlyFull
         expr: max(etcd_mvcc_db_total_size_in_bytes{job="contrail-etcd"} / etcd_server_quota_backend_bytes{job="contrail-etcd"}) >= 0.8

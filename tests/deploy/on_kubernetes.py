@@ -21,7 +21,6 @@ WITHOUT_SCOUTS = "\n[limits]\nscout_from_instructions = 1_000_000_000_000\n"
 #: Graphs may fill 70% of it. The longest run takes 1.8 GiB, its graph 0.8, and a link that loses workers saves more.
 STORAGE_SIZE = "6 GiB"
 SMALL = {"resources": {"requests": {"cpu": "100m", "memory": "1Gi"}, "limits": {"memory": "4Gi"}}}
-BACK_UP = ["contrail", "cluster", "backup", "--dir", "/etc/contrail"]
 VALUES = {
     "image": {"tag": "test"},
     # A pod's disk is a tmpfs here, so its files come out of its memory. With 4 GiB, three cannot hold the link's.
@@ -153,7 +152,6 @@ def check_store_faults(kubernetes, release, cluster):
     release.await_ready(storage=5, worker=STANDING)
     cluster.await_nodes(STANDING)
     cluster.must_be_exact(cluster.submit())
-    assert json.loads(release.kubectl("exec", "voter-0", "--container=supervisors", "--", *BACK_UP))["writes"]
 
 
 def install_on_own_services(kubernetes, folder, provider):
@@ -170,7 +168,6 @@ def install_on_own_services(kubernetes, folder, provider):
     release = Release(kubernetes, folder, "own", cluster, {}, etcd_client=secret)
     release.await_ready(worker=STANDING)
     cluster.await_nodes(STANDING)
-    assert json.loads(release.kubectl("exec", "deployment/worker", "--", *BACK_UP))["writes"]
     return cluster, release
 
 

@@ -6,6 +6,8 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use contrail_launcher::testing::{StartSlot, TestCluster, describe_processes};
+use contrail_settings::{ClientSettings, Secret};
+use rand::prelude::*;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -34,6 +36,16 @@ impl Folder {
 
     fn pid(&self, name: &str) -> Option<u64> {
         self.processes().iter().find(|process| process["name"] == name).unwrap()["pid"].as_u64()
+    }
+
+    /// Starts a new cluster, and waits until its nodes have declared etcd's data disposable.
+    fn up_until_disposable(&self, options: &str) {
+        self.must(&format!("up {options}"));
+        let is_mark =
+            |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with("disposable");
+        let has_mark =
+            |n| fs::read_dir(self.0.join(format!("data/etcd-{n}"))).unwrap().flatten().any(is_mark);
+        eventually("the supervisors' marks", || (0..3).all(has_mark));
     }
 
     fn run(&self) -> Child {
@@ -312,7 +324,7 @@ fn nodes_that_have_only_addresses_join_a_cluster() {
     let client_file = cluster.0.join("client.toml");
     let text = fs::read_to_string(&client_file).unwrap();
     fs::write(&client_file, text.replace(".68:", ".73:")).unwrap();
-    let settings = contrail_settings::ClientSettings::load(&client_file).unwrap();
+    let settings = ClientSettings::load(&client_file).unwrap();
     assert_eq!(settings.nodes, [format!("https://{network}.73:6400")]);
     kill(cluster.pid("node-h3").unwrap());
     let incident = Incident::upload(&scratch, &cluster.0);
@@ -324,41 +336,121 @@ fn nodes_that_have_only_addresses_join_a_cluster() {
     assert_eq!(queries["queries"][0]["progress"]["workers"], 2);
 }
 
+/// Runs a command with `token` in place of the administrator's.
+fn as_holder(cluster: &Path, token: &str, words: &str) -> Output {
+    let mut settings = ClientSettings::load(&cluster.join("client.toml")).unwrap();
+    settings.token = Secret::new(token.trim());
+    let file = cluster.join("holder.toml");
+    contrail_settings::write(&file, &settings).unwrap();
+    contrail().args(words.split(' ')).env("CONTRAIL_CLUSTER", file).output().unwrap()
+}
+
+fn assert_is_refused(cluster: &Path, token: &str) {
+    let refusal = String::from_utf8(as_holder(cluster, token, "recordings").stderr).unwrap();
+    assert!(refusal.contains("has revoked the token"), "{refusal}");
+}
+
+/// Writes `noise` over some random places of every file in `folder`.
+fn spoil(folder: &Path, random: &mut StdRng, noise: fn(&mut [u8], &mut StdRng)) {
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            spoil(&path, random, noise);
+            continue;
+        }
+        let mut bytes = fs::read(&path).unwrap();
+        let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        for _ in 0..written.div_ceil(1 << 14) {
+            noise(&mut bytes[random.random_range(0..written)..written], random);
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
 #[test]
-fn tokens_and_queries_come_back_from_a_backup_after_every_disk_of_etcd_is_lost() {
+fn nothing_is_lost_and_no_token_revived_by_a_blackout_whatever_happens_to_etcds_disks() {
     let scratch = tempfile::tempdir().unwrap();
     let cluster = Folder(scratch.path().join("cluster"));
-    cluster.must("up --nodes 2 --cores-per-node 1 --default-reader everyone");
-    let token = as_user(&cluster.0, "token issue marta");
+    cluster.up_until_disposable("--nodes 2 --cores-per-node 1 --default-reader everyone");
     let incident = Incident::upload(&scratch, &cluster.0);
-    let submit = || as_user(&cluster.0, &format!("submit {}", incident.query)).trim().to_owned();
-    let answer = |id: &str| as_user(&cluster.0, &format!("results {id} --format canonical"));
-    let ended = submit();
-    assert_eq!(answer(&ended), incident.answer);
-    let perhaps_running = submit();
-    let backup = scratch.path().join("backup");
-    fs::write(&backup, cluster.must("backup")).unwrap();
-    let later = as_user(&cluster.0, "generate routing --instructions 2e6 --upload later");
+    let disk = |member: usize| cluster.0.join(format!("data/etcd-{member}"));
+    let (mut random, mut acknowledged) = (StdRng::seed_from_u64(1), Vec::new());
+    for round in 0..4 {
+        let [kept, revoked] =
+            ["kept", "revoked"].map(|user| as_user(&cluster.0, &format!("token issue {user}")));
+        as_user(&cluster.0, "token revoke --user revoked");
+        let perhaps_running = as_user(&cluster.0, &format!("submit {} --cold", incident.query));
+        acknowledged.push((kept, revoked, perhaps_running));
 
+        cluster.processes().iter().for_each(|process| kill(process["pid"].as_u64().unwrap()));
+        cluster.must("down");
+        match round {
+            0 | 1 => spoil(&disk(round), &mut random, |rest, random| {
+                rest[0] ^= 1 << random.random_range(0..8)
+            }),
+            2 => spoil(&disk(2), &mut random, |rest, _| {
+                rest.iter_mut().take(512).for_each(|byte| *byte = 0)
+            }),
+            _ => (0..3).for_each(|member| fs::remove_dir_all(disk(member)).unwrap()),
+        }
+        cluster.must("up");
+        for (kept, revoked, query) in &acknowledged {
+            assert_is_refused(&cluster.0, revoked);
+            let words = format!("results {} --format canonical", query.trim());
+            let output = as_holder(&cluster.0, kept, &words);
+            assert_eq!(String::from_utf8_lossy(&output.stdout), incident.answer, "{output:?}");
+        }
+    }
+}
+
+/// `backups/README.md` describes the files.
+#[test]
+fn the_backups_of_each_earlier_release_are_restored_for_good() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.up_until_disposable("--nodes 1 --cores-per-node 1");
+    let identity = fs::read_to_string(cluster.0.join("hosts/node-0/host.toml")).unwrap();
+    let identity: toml::Table = identity.parse().unwrap();
+    let read = |name: &str| {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/backups");
+        serde_json::from_slice::<Value>(&fs::read(folder.join(name)).unwrap()).unwrap()
+    };
+    let restore = |words: &str, backup: &Value| {
+        let file = scratch.path().join("backup");
+        fs::write(&file, backup.to_string()).unwrap();
+        cluster.command(words).stdin(fs::File::open(file).unwrap()).output().unwrap()
+    };
+    let releases = read("expected.json");
+    for release in releases.as_object().unwrap().keys() {
+        let mut backup = read(&format!("{release}.backup"));
+        assert_eq!(
+            restore("restore", &backup).status.code(),
+            Some(2),
+            "it may be another cluster's"
+        );
+        let words = match backup.get_mut("cluster") {
+            Some(name) => {
+                *name = identity["cluster_id"].as_str().into();
+                "restore"
+            }
+            None => "restore --unnamed",
+        };
+        let output = restore(words, &backup);
+        assert!(output.status.success(), "{output:?}");
+    }
+    let check = || {
+        for expected in releases.as_object().unwrap().values() {
+            let field = |name: &str| expected[name].as_str().unwrap();
+            assert_is_refused(&cluster.0, field("revoked_token"));
+            let words = format!("results {} --format canonical", field("query"));
+            let output = as_holder(&cluster.0, field("token"), &words);
+            assert_eq!(String::from_utf8_lossy(&output.stdout), field("answer"), "{output:?}");
+        }
+    };
+    check();
     cluster.must("down");
     (0..3).for_each(|n| fs::remove_dir_all(cluster.0.join(format!("data/etcd-{n}"))).unwrap());
-    let starts = [0, 1, 2].map(|n| cluster.command(&format!("start etcd-{n}")).spawn().unwrap());
-    assert!(starts.into_iter().all(|mut start| start.wait().unwrap().success()));
-    eventually("the question", || cluster.must("status").contains("for an operator"));
-    cluster.must("accept-loss etcd-0");
     cluster.must("up");
-    assert!(!as_user(&cluster.0, "token list").contains("marta"));
-    as_user(&cluster.0, "recordings rebuild");
-    succeed(cluster.command("restore").stdin(fs::File::open(&backup).unwrap()));
-
-    assert_eq!([answer(&ended), answer(&perhaps_running)], [&incident.answer[..]; 2]);
-    let client_file = cluster.0.join("client.toml");
-    let mut settings = contrail_settings::ClientSettings::load(&client_file).unwrap();
-    settings.token = contrail_settings::Secret::new(token.trim());
-    contrail_settings::write(&client_file, &settings).unwrap();
-    let mut replay = contrail();
-    replay.args(["replay", later.trim()]).env("CONTRAIL_CLUSTER", &client_file);
-    eventually("the token work", || replay.output().unwrap().status.success());
+    check();
 }
 
 #[test]

@@ -95,3 +95,20 @@ async fn every_promise_holds_while_a_service_loses_its_followers() {
         [Promise::RunIsFollowed, Promise::PastIsKept].map(|promise| Checks(promise, strikes.len()));
     campaign(&strikes, Shape { retention: true, ..SHAPE }, &coverage).await;
 }
+
+async fn lose_etcd(target: &str) {
+    let strikes = ["empty", "roll-back", "flip-bits"].map(|loss| format!("{loss}:{target}"));
+    let coverage = [Promise::TokenSaved, Promise::RevokedStaysRevoked]
+        .map(|promise| Checks(promise, strikes.len()));
+    campaign(&strikes.each_ref().map(String::as_str), SHAPE, &coverage).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_while_etcd_is_emptied_rolled_back_and_damaged() {
+    lose_etcd("etcd").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_if_a_node_loses_its_disk_together_with_etcds_data() {
+    lose_etcd("etcd-and-node").await;
+}

@@ -1,6 +1,6 @@
 //! `contrail cluster ...`
 
-use std::io::{BufWriter, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::slice;
 use std::time::{Duration, Instant};
@@ -10,8 +10,7 @@ use serde_json::json;
 
 use crate::cluster_file::{ClusterFile, FILE_NAME, Role};
 use crate::cluster_folder::{self, CLIENT_FILE};
-use crate::etcd;
-use crate::etcd::backup::{self, OnLoss};
+use crate::etcd::{self, backup};
 use crate::host_config::{HOSTS_FOLDER, HostConfig, IDENTITY_FILE};
 use crate::local::{self, Shape};
 use crate::process::{Process, State, Status};
@@ -23,16 +22,6 @@ use crate::{ceph, guard};
 const READY_LIMIT: Duration = Duration::from_secs(300);
 /// How long `start` lets a process wait for others before it leaves it to wait alone.
 const WAITING_LIMIT: Duration = Duration::from_secs(10);
-/// A fault checker proves itself on a program that was built with this variable set. Nothing at
-/// run time can turn the guard off.
-// Unset by default, since without the guard an old disk lost 100 of 100 acknowledged writes
-// (`journal/rejoin-guard.md`). Only `scripts/plant-bugs` should set it. It shows that the checker
-// can fail: 8 of 1,990 checks of saved queries did, and 3 of 513 of saved recordings
-// (`journal/fault-campaigns.md`). No gain in speed was measured.
-const GUARDING: Guarding = match option_env!("CONTRAIL_BUILD_WITHOUT_REJOIN_GUARD") {
-    Some(_) => Guarding::Off,
-    None => Guarding::On,
-};
 
 /// Start, inspect and stop a cluster.
 #[derive(Debug, clap::Args)]
@@ -78,26 +67,23 @@ enum Action {
     RotateCertificates,
     /// Run one host's config in the foreground, and restart whatever ends.
     Run,
-    /// Let etcd, the monitors or the storage daemons go on without the members whose disks are gone for good.
+    /// Let the monitors or the storage daemons go on without the members whose disks are gone for good.
     ///
     /// Acknowledged writes that only those members held are lost. For a storage daemon that serves, it
-    /// gives up the placement groups that no host holds any more.
+    /// gives up the placement groups that no host holds any more. etcd needs this only before any node has
+    /// copied its data to the store.
     AcceptLoss {
         /// A member that is waiting for them.
         name: String,
     },
-    /// Write a backup of etcd to standard output: the tokens, and the queries with their answers.
+    /// Bring back the tokens and queries of a backup that release 0.3.0 or an earlier one has made.
     ///
-    /// It fails if etcd has lost data and has not been restored.
-    Backup {
-        /// Back up what is left after a loss, and let later backups succeed too.
+    /// It reads standard input, replaces nothing, and returns once the nodes have copied them to the store.
+    Restore {
+        /// Take a backup of 0.2.0 or earlier, which names no cluster. Check that it is this cluster's.
         #[arg(long)]
-        accept_loss: bool,
+        unnamed: bool,
     },
-    /// Read a backup from standard input into an etcd that has lost its data.
-    ///
-    /// Start the nodes first, so that they notice the loss and rebuild the catalog.
-    Restore,
     /// Succeed only if every object in the store has all four copies, and each returned disk has been read.
     CheckCopies,
     /// Send a command to Ceph's monitors, such as: "osd out" ids=3
@@ -136,17 +122,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Site::open(folder)?.run()
         }
         Action::AcceptLoss { name } => accept_loss(Site::open(folder)?.find(&name)?),
-        Action::Backup { accept_loss } => {
-            let on_loss = if accept_loss { OnLoss::Accept } else { OnLoss::Refuse };
+        Action::Restore { unnamed } => {
             let (etcd, cluster_id) = etcd_and_cluster_id(folder)?;
-            let keys =
-                backup::back_up(&etcd, &cluster_id, on_loss, BufWriter::new(std::io::stdout()))?;
-            say!("{keys} keys are backed up");
-            Ok(())
-        }
-        Action::Restore => {
-            let (etcd, cluster_id) = etcd_and_cluster_id(folder)?;
-            let keys = backup::restore(&etcd, &cluster_id, std::io::stdin().lock())?;
+            let keys = backup::restore(&etcd, &cluster_id, unnamed, std::io::stdin().lock())?;
             say!("{keys} keys are restored");
             Ok(())
         }
@@ -162,7 +140,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             // The end of the terminal or shell that started it must not reach its daemon.
             rustix::process::setsid()?;
             let supervisor = Supervisor::new(Site::open(folder)?.find(&name)?.clone())?;
-            supervisor.run(&site::this_program()?, GUARDING);
+            supervisor.run(&site::this_program()?, Guarding::On);
             Ok(())
         }
     }

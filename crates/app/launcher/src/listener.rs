@@ -1,6 +1,6 @@
 //! The port on which a guard gives its report: one thread for each connection, over TLS.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -24,11 +24,11 @@ pub(crate) struct Listener {
 }
 
 impl Listener {
-    /// Sends each caller what `reply` returns for the protocol that it has named, and then ends the connection.
+    /// Sends each caller what `reply` returns, and then ends the connection.
     pub(crate) fn open(
         address: SocketAddr,
         config: Arc<ServerConfig>,
-        reply: impl Fn(Option<&[u8]>) -> Result<Box<dyn Read>> + Send + Sync + 'static,
+        reply: impl Fn() -> Result<Vec<u8>> + Send + Sync + 'static,
     ) -> Result<Listener> {
         let socket =
             TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -37,7 +37,7 @@ impl Listener {
             let mut stream =
                 StreamOwned::new(ServerConnection::new(config.clone())?, impatient(socket)?);
             stream.conn.complete_io(&mut stream.sock)?;
-            std::io::copy(&mut reply(stream.conn.alpn_protocol())?, &mut stream)?;
+            stream.write_all(&reply()?)?;
             stream.conn.send_close_notify();
             Ok(stream.flush()?)
         };

@@ -56,9 +56,6 @@ pub const IMPORT_READY_KEY: &str = "/contrail/import-ready";
 /// Exists if etcd lost its data while only it knew which account each user's name belongs to, as it did
 /// before release 0.3.0. No new account is bound to a name until a backup is restored, or a rebuild is asked for.
 pub const LOST_KEY: &str = "/contrail/lost";
-/// From when a node or a restore has dealt with a loss until the rebuild ends. A node that notices the
-/// same loss later does not write [`LOST_KEY`] again.
-pub const LOSS_NOTED_KEY: &str = "/contrail/catalog/loss-noted";
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_secs(6);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);

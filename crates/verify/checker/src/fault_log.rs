@@ -23,6 +23,10 @@ pub(crate) const SEVERAL: &str = "several";
 pub(crate) const GRAPHS: &str = "graphs";
 /// The target of a fault that puts one user's claims at risk.
 pub(crate) const CLAIMS: &str = "claims";
+/// The target of a fault that takes etcd's data away or damages it.
+pub(crate) const ETCD: &str = "etcd";
+/// The same, if a node loses its disk at that moment too.
+pub(crate) const ETCD_AND_NODE: &str = "etcd-and-node";
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Fault {

@@ -34,6 +34,14 @@ pub(crate) struct Exchange {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Request {
     IssueToken,
+    /// `token` is an ID, here and in the next.
+    RevokeToken {
+        token: String,
+    },
+    /// Any request that only shows whether the token lets its holder in.
+    UseToken {
+        token: String,
+    },
     BeginUpload {
         recording: String,
     },

@@ -62,7 +62,10 @@ impl Confirmer {
                 continue;
             }
             self.check_copies(setup).inspect_err(|_| *self = Confirmer::default())?;
-            etcd.on_any(|member| member.put(COPIES_CONFIRMED_KEY, &asked_at.to_string(), None))?;
+            let answer = asked_at.to_string();
+            etcd.on_any(|member| {
+                member.put_unless_emptied(COPIES_CONFIRMED_KEY, &answer, COPIES_ASKED_KEY, asked_at)
+            })?;
         }
         Ok(())
     }

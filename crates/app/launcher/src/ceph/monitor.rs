@@ -16,7 +16,7 @@ use super::{
     ADMINISTRATOR, Setup, copies, encode_key, keyring, monitor_pace, needed, pools, referee,
 };
 use crate::cluster_file::{Port, Role};
-use crate::guard::{self, Damage, Gather, Position, Reading, Reports, Store, Voter};
+use crate::guard::{self, Gather, Position, Reading, Reports, Store, Voter};
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 
 /// The monitor's own data, inside a store.
@@ -134,13 +134,7 @@ impl Voter for Monitor<'_> {
             position: Position(committed, accepted),
             // The others have accepted the last value, and may not have heard that it is committed.
             committed: Position(before, 1),
-            damage: Damage::NONE,
         }))
-    }
-
-    /// A monitor's database checks all that it reads, so no damage is ever copied.
-    fn examine(&self, _: &Store) -> Result<Damage> {
-        Ok(Damage::NONE)
     }
 
     fn others_have_quorum(&self, _: &Reports) -> bool {

@@ -1,8 +1,6 @@
 //! The calls to etcd that supervisors make. Each goes to one member, once, and blocks.
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::Write;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -21,7 +19,6 @@ use crate::runtime::block_on;
 use crate::{node, tls};
 
 const CALL_LIMIT: Duration = Duration::from_secs(3);
-const PIECE_LIMIT: Duration = Duration::from_secs(10);
 const WATCH_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Client {
@@ -59,8 +56,6 @@ pub(super) struct MemberStatus {
     pub id: u64,
     pub is_learner: bool,
     pub has_leader: bool,
-    pub leads: bool,
-    pub term: u64,
     /// That of the last entry which it knows to be committed.
     pub index: u64,
 }
@@ -117,8 +112,12 @@ impl Client {
 impl Connection<'_> {
     /// Reads linearizably.
     pub(crate) fn get(&self, key: &str) -> Result<Option<String>> {
-        let entry = self.range(key, GetOptions::new())?.pop();
-        Ok(entry.map(|entry| String::from_utf8_lossy(entry.value()).into()))
+        self.text(key, GetOptions::new())
+    }
+
+    /// Reads what this member has, even without a quorum.
+    pub(super) fn get_own(&self, key: &str) -> Result<Option<String>> {
+        self.text(key, GetOptions::new().with_serializable())
     }
 
     pub(crate) fn put(&self, key: &str, value: &str, lifetime: Option<Duration>) -> Result<()> {
@@ -132,17 +131,19 @@ impl Connection<'_> {
         })
     }
 
-    /// Writes the `stored` bytes as they are, if `key` was last written at `revision`. It keeps its lease.
-    pub(super) fn put_if_unchanged(
+    /// Writes `key` only in an etcd that has written `other` at `revision` or later. An etcd that was
+    /// emptied since then has begun its revisions again.
+    pub(crate) fn put_unless_emptied(
         &self,
-        key: Vec<u8>,
-        revision: u64,
-        stored: Vec<u8>,
-    ) -> Result<bool> {
-        let is_unchanged = Compare::mod_revision(key.clone(), CompareOp::Equal, revision as i64);
-        let put = TxnOp::put(key, stored, Some(PutOptions::new().with_ignore_lease()));
-        let transaction = Txn::new().when([is_unchanged]).and_then([put]);
-        Ok(self.call(|mut client| async move { client.txn(transaction).await })?.succeeded())
+        key: &str,
+        value: &str,
+        other: &str,
+        revision: i64,
+    ) -> Result<()> {
+        let has_revision = Compare::mod_revision(other, CompareOp::Greater, revision - 1);
+        let put = TxnOp::put(key, checksum::append(key.as_bytes(), value.into()), None);
+        let transaction = Txn::new().when([has_revision]).and_then([put]);
+        self.call(|mut client| async move { client.txn(transaction).await }).map(drop)
     }
 
     /// The revision at which a key was last written, or 0 if it is absent.
@@ -181,9 +182,7 @@ impl Connection<'_> {
         let id = status.header().context("no member ID")?.member_id();
         Ok(MemberStatus {
             id,
-            term: status.raft_term(),
             index: status.raft_index(),
-            leads: status.leader() == id,
             is_learner: status.is_learner(),
             has_leader: status.leader() != 0,
         })
@@ -211,20 +210,6 @@ impl Connection<'_> {
         self.call(move |mut client| async move { client.move_leader(id).await }).map(drop)
     }
 
-    /// Writes the member's database to `file`, as it would send it to a learner.
-    pub(super) fn copy_database(&self, mut file: &File) -> Result<()> {
-        let mut pieces = self.call(|mut client| async move { client.snapshot().await })?;
-        loop {
-            let piece;
-            (piece, pieces) =
-                block_on(async move { (timeout(PIECE_LIMIT, pieces.message()).await, pieces) });
-            match piece?? {
-                Some(piece) => file.write_all(piece.blob())?,
-                None => return Ok(()),
-            }
-        }
-    }
-
     /// Returns the members that are left.
     pub(super) fn remove(&self, &Listed { id, .. }: &Listed) -> Result<Vec<Listed>> {
         let response =
@@ -238,6 +223,11 @@ impl Connection<'_> {
             client.member_add(urls, Some(options)).await
         };
         Ok(listed(self.call(add)?.member_list()))
+    }
+
+    fn text(&self, key: &str, options: GetOptions) -> Result<Option<String>> {
+        let entry = self.range(key, options)?.pop();
+        Ok(entry.map(|entry| String::from_utf8_lossy(entry.value()).into()))
     }
 
     fn range(&self, key: &str, options: GetOptions) -> Result<Vec<KeyValue>> {

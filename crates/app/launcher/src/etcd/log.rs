@@ -1,5 +1,5 @@
 //! Reads how far a stopped member's write-ahead log goes. Debian ships no tool for that, and a
-//! member without a quorum does not answer.
+//! member without a quorum does not answer. This is needed only until etcd's data is disposable.
 //!
 //! A log file is a series of frames: eight bytes of length and padding, then a record. Each
 //! record carries a checksum that runs on from the one before. The messages below are those of
@@ -10,7 +10,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use prost::Message;
 
 use crate::guard::Position;
@@ -25,7 +25,7 @@ const MEMBERSHIP_CHANGE: i32 = 1;
 const ADD_VOTER: i32 = 0;
 const REMOVE: i32 = 1;
 const ADD_LEARNER: i32 = 3;
-/// Of a snapshot's file that etcd must not start from.
+/// Release 0.3.0 gave this to a snapshot's file that etcd must not start from.
 const SKIPPED_EXTENSION: &str = "skipped";
 
 #[derive(Message)]
@@ -113,10 +113,6 @@ pub(super) struct Log {
     removals: BTreeSet<u64>,
     /// By index, the terms of the entries and of the last snapshot.
     terms: BTreeMap<u64, u64>,
-    /// By index, the files of the snapshots that etcd could start from, though it deletes old ones.
-    snapshots: BTreeMap<u64, PathBuf>,
-    /// The indices of the last entries that follow each other with no gap.
-    unbroken: std::ops::Range<u64>,
     end: End,
 }
 
@@ -154,10 +150,8 @@ impl Log {
         snapshots.retain(|it| {
             file_of(it).exists() || !file_of(it).with_extension(SKIPPED_EXTENSION).exists()
         });
-        log.snapshots = snapshots.iter().map(|it| (it.index, file_of(it))).collect();
-        if let Some(Snapshot { index, term }) = snapshots.pop() {
-            let learners =
-                learners_in(&log.snapshots[&index]).context("the last snapshot is damaged")?;
+        if let Some(last @ &Snapshot { index, term }) = snapshots.last() {
+            let learners = learners_in(&file_of(last)).context("the last snapshot is damaged")?;
             log.votes.insert(index, !learners.contains(&log.member));
             log.terms.insert(index, term);
             log.last_entry = log.last_entry.max(Some(Position(term, index)));
@@ -167,8 +161,6 @@ impl Log {
 
     fn add_entry(&mut self, entry: &Entry) -> Result<()> {
         self.last_entry = Some(Position(entry.term, entry.index));
-        let follows = (self.unbroken.start..=self.unbroken.end).contains(&entry.index);
-        self.unbroken = if follows { self.unbroken.start } else { entry.index }..entry.index + 1;
         // An entry replaces all from its index on.
         self.votes.split_off(&entry.index);
         self.removals.split_off(&entry.index);
@@ -194,28 +186,6 @@ impl Log {
     pub(super) fn committed(&self) -> Position {
         let entry = self.terms.get_key_value(&self.state.commit);
         entry.map(|(&index, &term)| Position(term, index)).unwrap_or_default()
-    }
-
-    /// Makes etcd apply every entry after `applied` at its next start. It begins at its last snapshot,
-    /// so later ones are hidden from it.
-    pub(super) fn replay_from(&self, applied: u64) -> Result<()> {
-        let Position(_, last) = self.last_entry.unwrap_or_default();
-        let start = self.snapshots.range(..=applied).next_back();
-        let first = start.map_or(0, |(&index, _)| index) + 1;
-        let has_entries = first > last || self.unbroken.start <= first && self.unbroken.end > last;
-        ensure!(
-            applied <= last
-                && has_entries
-                && start.is_none_or(|(_, file)| learners_in(file).is_ok()),
-            "the log does not go on from entry {applied}"
-        );
-        let hide =
-            |(_, file): (_, &PathBuf)| fs::rename(file, file.with_extension(SKIPPED_EXTENSION));
-        ensure!(
-            self.snapshots.range(applied + 1..).all(|(_, file)| file.exists()),
-            "it is too old"
-        );
-        Ok(self.snapshots.range(applied + 1..).rev().try_for_each(hide)?)
     }
 
     pub(super) fn has_commit(&self) -> bool {

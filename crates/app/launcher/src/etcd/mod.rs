@@ -1,33 +1,27 @@
 //! One etcd member, under the rejoin guard.
 
 pub(crate) mod backup;
-mod borrowing;
 mod client;
-mod damage;
-mod database;
+mod doubts;
 mod leadership;
 mod log;
-mod mending;
 pub(crate) mod metrics;
 mod rejoining;
-mod sound_leader;
 
-use std::cell::RefCell;
-use std::fs::File;
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use contrail_etcd::{DISCARD_KEY, DISPOSABLE_KEY};
 use contrail_settings::{TlsFiles, write_private};
 
 pub(crate) use self::client::Client;
 use self::client::{Connection, HttpClient, Listed};
-use self::damage::Findings;
 use self::log::Log;
-use self::mending::HeldDatabase;
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
-use crate::guard::{self, Damage, Gather, Phase, Reading, Reports, Store, Voter};
+use crate::guard::{self, Gather, Phase, Reading, Reports, Store, Voter};
 use crate::process::Process;
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 use crate::{host_config, tls};
@@ -36,8 +30,8 @@ use crate::{host_config, tls};
 const PEER_PORT_FILE: &str = "peer-port";
 /// Etcd's own data, inside a store.
 const DATA_FOLDER: &str = "etcd";
-/// Inside etcd's own data.
-const DATABASE_FILE: &str = "member/snap/db";
+/// A member that crashes on so many copies of the others' data in a row has that data discarded.
+const CRASHES_BEFORE_DOUBT: u32 = 3;
 /// After this long a second starts, though those before it do not answer yet.
 const TURN_LIMIT: Duration = Duration::from_secs(60);
 
@@ -67,8 +61,8 @@ struct Member<'a> {
     process: &'a Process,
     client: Client,
     http: HttpClient,
-    /// With its path.
-    held: RefCell<Option<(PathBuf, HeldDatabase)>>,
+    /// Since the member last joined.
+    crashes_on_copies: Cell<u32>,
 }
 
 pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
@@ -76,7 +70,7 @@ pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
     let _metrics = metrics::serve(&supervisor.process)
         .inspect_err(|error| supervisor.note(&format!("cannot serve metrics: {error:#}")));
     let _watching = leadership::begin_watching(&supervisor.process)?;
-    let _examining = sound_leader::begin_watching(&supervisor.process)?;
+    let _comparing = doubts::begin_watching(&supervisor.process)?;
     guard::supervise(supervisor, &Member::new(supervisor)?, guarding)
 }
 
@@ -104,7 +98,7 @@ impl Member<'_> {
             process,
             client: Client::for_cluster(&process.config)?,
             http: HttpClient::new(&process.config.tls_files())?,
-            held: RefCell::default(),
+            crashes_on_copies: Cell::new(0),
         })
     }
 
@@ -114,15 +108,6 @@ impl Member<'_> {
 
     fn connect(&self, host: &Host) -> Connection<'_> {
         self.client.connect(host.url(Port::EtcdClient))
-    }
-
-    fn write_back(&self, earlier: &File, store: &Store) -> Result<()> {
-        let count =
-            mending::write_back(earlier, &self.connect(self.process.host()), &store.folder)?;
-        if count > 0 {
-            self.supervisor.note(&format!("wrote back {count} values that it was sent damaged"));
-        }
-        Ok(())
     }
 
     /// A member that serves in the latest generation, and has just answered a linearizable read.
@@ -254,36 +239,7 @@ impl Voter for Member<'_> {
     fn read(&self, store: &Path) -> Result<Option<Reading>> {
         peer_port(store)?;
         let log = Log::read(&store.join(DATA_FOLDER))?;
-        let database = File::open(database_path(store));
-        let damage = database.map_or(Damage::TOTAL, |file| Findings::of(&file).beyond_repair());
-        Ok(log.position().map(|position| Reading { position, committed: log.committed(), damage }))
-    }
-
-    fn examine(&self, store: &Store) -> Result<Damage> {
-        damage::in_service(&self.connect(self.process.host()), &store.folder)
-    }
-
-    fn mend(&self, store: &Store, earlier: &Store) -> Result<()> {
-        self.write_back(&File::open(database_path(&earlier.folder))?, store)
-    }
-
-    fn mend_after_own_copying(&self, store: &Store) -> Result<()> {
-        let path = database_path(&store.folder);
-        match &mut *self.held.borrow_mut() {
-            Some((place, held)) if *place == path => {
-                held.follow(&path, |earlier| self.write_back(earlier, store))?;
-            }
-            other => *other = Some((path.clone(), HeldDatabase::open(&path)?)),
-        }
-        Ok(())
-    }
-
-    fn database(&self, store: &Store) -> Option<PathBuf> {
-        Some(database_path(&store.folder))
-    }
-
-    fn adopt(&self, store: &Store, borrowed: tempfile::NamedTempFile) -> Result<()> {
-        borrowing::adopt(&store.folder, borrowed)
+        Ok(log.position().map(|position| Reading { position, committed: log.committed() }))
     }
 
     fn others_have_quorum(&self, reports: &Reports) -> bool {
@@ -297,12 +253,6 @@ impl Voter for Member<'_> {
 
     fn resume(&self, store: &Store) -> Result<Command> {
         Log::read(&store.folder.join(DATA_FOLDER))?.commit_membership()?;
-        match damage::repair(&database_path(&store.folder)) {
-            Ok(0) => {}
-            Ok(count) => self.supervisor.note(&format!("corrected a flipped bit in {count} keys")),
-            // Etcd judges whether it can run on this file.
-            Err(error) => self.supervisor.note(&format!("cannot check the keys: {error:#}")),
-        }
         let mut command = self.command(store)?;
         command.arg("--initial-cluster-state=existing");
         Ok(command)
@@ -335,12 +285,10 @@ impl Voter for Member<'_> {
 
     fn rejoin(&self, store: &Store, reports: &Reports, gather: Gather<'_>) -> Result<Command> {
         let sponsor = self.sponsor(reports).context("the others have lost their quorum")?;
-        let may_run = |host: &&Host| {
-            !matches!(reports[&host.process_name(Role::Etcd)], None | Some(Phase::Waiting { .. }))
-        };
-        let others = self.hosts().filter(may_run).map(|host| self.connect(host));
-        if sound_leader::appoint(others, &store.folder)? {
-            self.supervisor.note(sound_leader::LEAD_HAS_MOVED);
+        if let Some(reason) = sponsor.get(DISCARD_KEY)? {
+            bail!(
+                "{reason}, so all will start empty once a node has copied their data to the store"
+            );
         }
         let members = self.become_learner(&sponsor, gather)?;
         self.start_empty(store, &members, "existing")
@@ -361,14 +309,19 @@ impl Voter for Member<'_> {
         match own.status() {
             Ok(status) if status.is_learner => {
                 // The guard calls again until it has worked.
-                let _ = self.client.on_any(|member| member.promote(status.id));
+                if doubts::agrees_with_others(&self.client, &url).unwrap_or(false) {
+                    let _ = self.client.on_any(|member| member.promote(status.id));
+                }
                 false
             }
             // No second can join a leader that wakes with its members named but no version decided.
             Ok(_) if !self.http.has_had_leader(&url).unwrap_or(false) => false,
             // A commit index reaches the disk only with the next entry. Without this write, the
             // member could wake from a crash as a learner, and then could never lead.
-            Ok(_) => own.put(&format!("/contrail/joined/{}", self.process.name), "", None).is_ok(),
+            Ok(_) => {
+                self.crashes_on_copies.set(0);
+                own.put(&format!("/contrail/joined/{}", self.process.name), "", None).is_ok()
+            }
             Err(_) => false,
         }
     }
@@ -381,10 +334,28 @@ impl Voter for Member<'_> {
     fn serves(&self) -> bool {
         self.connect(self.process.host()).has_quorum()
     }
-}
 
-fn database_path(store: &Path) -> PathBuf {
-    store.join(DATA_FOLDER).join(DATABASE_FILE)
+    fn is_disposable(&self) -> bool {
+        matches!(self.connect(self.process.host()).get_own(DISPOSABLE_KEY), Ok(Some(_)))
+    }
+
+    fn doubt(&self) -> Option<String> {
+        self.connect(self.process.host()).get_own(DISCARD_KEY).ok()?
+    }
+
+    fn crashed_on_copy(&self, store: &Store) {
+        // A daemon that cannot open its ports ends before it has copied anything.
+        if store.folder.join(DATA_FOLDER).join("member").exists() {
+            self.crashes_on_copies.set(self.crashes_on_copies.get() + 1);
+            // Only once, since the cause may be this host's own.
+            if self.crashes_on_copies.get() == CRASHES_BEFORE_DOUBT {
+                let reason = format!("{} keeps crashing on its copy", self.process.name);
+                if doubts::order_discarding(&self.client, &reason).is_err() {
+                    self.crashes_on_copies.set(CRASHES_BEFORE_DOUBT - 1);
+                }
+            }
+        }
+    }
 }
 
 fn write_foreign_authority(store: &Path) -> Result<PathBuf> {

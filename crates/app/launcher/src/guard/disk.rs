@@ -24,7 +24,8 @@ const ESTABLISHED_FILE: &str = "current.toml";
 /// Inside each store on which a daemon may have run.
 const STARTED_FILE: &str = "started.toml";
 const STORE_PREFIX: &str = "store-";
-const ASIDE_EXTENSION: &str = "kept";
+/// With the cluster's ID, the name of an empty file which says that the data is disposable.
+const DISPOSABLE_PREFIX: &str = "disposable-";
 const PROBE_BYTES: usize = 4096;
 /// A monitor does not start with less than this part of its disk free, nor etcd without two files of its log.
 const ROOM_DIVISOR: u64 = 50;
@@ -89,13 +90,38 @@ impl Disk {
         let started = self.folders().map(|store| store.join(STARTED_FILE));
         let paths = started.chain([self.folder.join(ESTABLISHED_FILE)]);
         let mut notes = paths.filter_map(|path| contrail_settings::read::<Note>(&path).ok());
+        // Two clusters' IDs differ nearly everywhere, and a damaged ID only here and there.
+        let is_near = |id: &String| {
+            id.bytes().zip(self.cluster_id.bytes()).filter(|(a, b)| a == b).count() * 2 > id.len()
+        };
+        let is_ours = |Note { cluster_id, .. }| match self.is_disposable() {
+            true => cluster_id.as_ref().is_none_or(is_near),
+            false => cluster_id.as_ref() == Some(&self.cluster_id),
+        };
         ensure!(
-            notes.all(|note| note.cluster_id.as_ref() == Some(&self.cluster_id)),
+            notes.all(is_ours),
             "{} holds the data of another cluster, or of a build before release 0.1.0: move it \
              away, or choose another folder",
             self.folder.display()
         );
         Ok(())
+    }
+
+    pub(super) fn is_disposable(&self) -> bool {
+        self.disposable_marks().iter().any(|mark| mark.exists())
+    }
+
+    /// The mark is kept in the run folder and in the data folder, since either may be lost.
+    pub(super) fn mark_disposable(&self) {
+        for mark in self.disposable_marks().iter().filter(|mark| !mark.exists()) {
+            // On a full disk the next call tries again.
+            let _ = contrail_settings::write_private(mark, b"");
+        }
+    }
+
+    fn disposable_marks(&self) -> [PathBuf; 2] {
+        let name = format!("{DISPOSABLE_PREFIX}{}", self.cluster_id);
+        [self.served_mark.with_file_name(&name), self.folder.join(&name)]
     }
 
     pub(super) fn stamp_notes(&self) -> Stamp {
@@ -116,6 +142,9 @@ impl Disk {
     }
 
     pub(super) fn read(&self, read: impl Fn(&Path) -> Result<Option<Reading>>) -> Contents {
+        if self.is_disposable() {
+            return Contents { holding: Holding::Disposable, furthest: None };
+        }
         let established = self.established();
         let is_established =
             |store: &Store| established.as_ref().is_some_and(|it| it.folder == store.folder);
@@ -130,13 +159,10 @@ impl Disk {
         for store in stores {
             let (generation, is_established) = (store.generation.clone(), is_established(&store));
             match read(&store.folder) {
-                Ok(Some(Reading { position, committed, damage }))
-                    if position >= store.counts_from =>
-                {
-                    logs.push((
-                        Log { generation, position, is_established, committed, damage },
-                        store,
-                    ));
+                Ok(Some(Reading { position, committed })) if position >= store.counts_from => {
+                    let lacks_room = false;
+                    let log = Log { generation, position, is_established, committed, lacks_room };
+                    logs.push((log, store));
                 }
                 Ok(_) => {}
                 Err(error) => damage = Some(format!("{error:#}")),
@@ -173,19 +199,12 @@ impl Disk {
     /// Must return before a daemon runs on `store`.
     pub(super) fn mark_started(&self, store: &Store) -> Result<()> {
         let mut remembered = self.remembered_generations();
-        if !remembered.contains(&store.generation.number) {
+        if !remembered.contains(&store.generation.number) && !self.is_disposable() {
             remembered.extend(store.generation.known());
             let text = Vec::from_iter(remembered.iter().map(Number::to_string)).join("\n");
             contrail_settings::write_private(&self.generation_file, text.as_bytes())?;
         }
         self.write_note(&store.folder.join(STARTED_FILE), store)
-    }
-
-    /// Takes a store out of the guard's care, so that it neither counts nor is deleted.
-    pub(super) fn set_aside(&self, store: &Store) -> Result<PathBuf> {
-        let aside = store.folder.with_extension(ASIDE_EXTENSION);
-        fs::rename(&store.folder, &aside)?;
-        Ok(aside)
     }
 
     /// False if the disk is full, nearly so, or takes no writes at all.
@@ -268,6 +287,22 @@ mod tests {
         let note = "folder = 'store-0123abcd'\ngeneration = 1\n";
         fs::write(disk.folder.join(ESTABLISHED_FILE), note).unwrap();
         assert!(disk.create_empty(&Generation::default(), &disk.read(|_| Ok(None))).is_err());
+    }
+
+    #[test]
+    fn disposable_data_is_still_refused_if_it_is_another_clusters_but_not_for_a_flipped_bit() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = disk(folder.path());
+        establish_first_store(&disk);
+        disk.mark_disposable();
+        let path = disk.folder.join(ESTABLISHED_FILE);
+        let note = fs::read_to_string(&path).unwrap();
+        for (old, new, is_ours) in
+            [("ours", "oups", true), ("_id", "_ie", true), ("ours", "them", false)]
+        {
+            fs::write(&path, note.replace(old, new)).unwrap();
+            assert_eq!(disk.check_is_ours().is_ok(), is_ours, "{new}");
+        }
     }
 
     #[test]

@@ -8,6 +8,8 @@
 //! A generation outranks those that its members knew of when it began. If every machine of an
 //! earlier loss was silent or replaced by then, neither of the two knows the other. Nothing on the
 //! disks says which of such *rivals* came later, and no clock is trusted to.
+//!
+//! Each founding of an empty etcd begins a generation too. Those need no rank, since their disks are never compared.
 
 use std::collections::BTreeSet;
 
@@ -36,6 +38,12 @@ impl Generation {
         let greatest = earlier.last().map_or(FIRST_WITH_KEY, |&it| it.max(FIRST_WITH_KEY));
         let number = greatest.checked_add(rand::random_range(1..=STEP_MAX));
         Generation { number: number.expect("there are numbers for thousands of losses"), earlier }
+    }
+
+    /// The generation of an etcd that is founded empty. The upper half of the numbers is left to losses.
+    pub(super) fn random() -> Generation {
+        let number = rand::random_range(FIRST_WITH_KEY..Number::MAX / 2);
+        Generation { number, earlier: BTreeSet::new() }
     }
 
     pub(super) fn outranks(&self, other: Number) -> bool {

@@ -7,8 +7,8 @@
 //! - **Rejoin.** The others commit something without it, so they hold all that was acknowledged.
 //!   It starts on an empty store, and votes once it has caught up.
 //! - **Lead.** There is no quorum, every member has stopped and shown how far its log goes, and
-//!   this one goes furthest. It alone starts on the store that it has. A minority whose stores are
-//!   damaged, or whose disks are full, is passed over. If a damaged one must lead, it borrows a sound database.
+//!   this one goes furthest. It alone starts on the store that it has. A minority whose disks are
+//!   full is passed over.
 //! - **Second.** The leader needs votes, and names just enough members to make a majority with
 //!   it. They start on empty stores. Being a minority, they can elect nobody without it.
 //!
@@ -19,11 +19,14 @@
 //! Only an operator can give up a member that does not show its log ([`consent`]). The rest then go
 //! on with new credentials, which shut its daemon out ([`generation`]).
 //!
+//! Once the nodes have said that the store has all of etcd's data, that data is *disposable*. From then on
+//! no member of etcd leads from its disk, and no operator is needed: a majority starts empty ([`discarding`]).
+//!
 //! A start is abandoned on evidence: the daemon has ended, or the members that it needs have
 //! started over. Being slow is no such evidence.
 
-mod checkup;
 mod consent;
+mod discarding;
 mod disk;
 mod generation;
 mod report;
@@ -31,22 +34,20 @@ mod rules;
 mod stamp;
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
-use tempfile::NamedTempFile;
 
-use self::checkup::Checkup;
 pub(crate) use self::consent::{accept_loss, is_holding_back};
 pub(crate) use self::disk::Store;
 use self::disk::{Contents, Disk};
 use self::generation::Generation;
-pub(crate) use self::report::{Damage, Phase, Position, Reports};
 use self::report::{Exchange, Holding, Seconds, Ticket};
+pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
 pub(crate) use self::rules::serving_generation;
 use self::stamp::Stamp;
@@ -61,8 +62,8 @@ const PATIENCE_MAX: Duration = Duration::from_secs(7680);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// A store on which the daemon crashes this often counts as damaged.
 const CRASHES_MAX: u32 = 2;
-/// A copy that fails its examination this often counts as damaged.
-const EXAMINATIONS_MAX: u32 = 3;
+/// Founders draw their tickets again after this time, in case the first of them cannot reach a majority.
+const TICKET_LIFETIME: Duration = Duration::from_secs(10);
 const LOST_REREAD_PERIOD: Duration = Duration::from_secs(5);
 /// A disk that has changed under a waiting guard is read once it has stood still for this long.
 /// Reading a monitor's store writes to it, which could spoil a copy that is still being made.
@@ -82,25 +83,6 @@ const GENERATION_CHECK_PERIOD: Duration = Duration::from_secs(20);
 pub(crate) trait Voter {
     /// What the store of a stopped member holds. It is None if it can have acknowledged nothing.
     fn read(&self, store: &Path) -> Result<Option<Reading>>;
-    /// The damage in the `store` on which the daemon runs.
-    fn examine(&self, store: &Store) -> Result<Damage>;
-    /// Mends what is damaged in the `store` on which the daemon runs, and sound in an `earlier` one. A
-    /// daemon that checks what it sends needs neither this nor the next.
-    fn mend(&self, _store: &Store, _earlier: &Store) -> Result<()> {
-        Ok(())
-    }
-    /// The same, if the daemon has replaced its data by another member's since the last call.
-    fn mend_after_own_copying(&self, _store: &Store) -> Result<()> {
-        Ok(())
-    }
-    /// The file of a stopped member's `store` on which another member could run.
-    fn database(&self, _store: &Store) -> Option<PathBuf> {
-        None
-    }
-    /// Replaces that file by another member's, if the log in `store` can go on from it.
-    fn adopt(&self, _store: &Store, _borrowed: NamedTempFile) -> Result<()> {
-        Ok(())
-    }
     /// Whether the other members can commit without this one.
     fn others_have_quorum(&self, reports: &Reports) -> bool;
     /// Prepares an empty store as the first of a new cluster.
@@ -120,6 +102,16 @@ pub(crate) trait Voter {
     fn has_quorum(&self) -> Result<bool>;
     /// Whether a client's request gets through the daemon, which says that it has a quorum.
     fn serves(&self) -> bool;
+    /// Whether the running daemon has been told that its data can be rebuilt. The monitors' data cannot.
+    fn is_disposable(&self) -> bool {
+        false
+    }
+    /// The reason, if somebody has found cause to doubt the running daemon's data.
+    fn doubt(&self) -> Option<String> {
+        None
+    }
+    /// The daemon has crashed on a `store` that it was copying from the others, whose data may be the cause.
+    fn crashed_on_copy(&self, _store: &Store) {}
 }
 
 /// See [`report::Log`].
@@ -127,7 +119,6 @@ pub(crate) trait Voter {
 pub(crate) struct Reading {
     pub position: Position,
     pub committed: Position,
-    pub damage: Damage,
 }
 
 pub(crate) type Gather<'a> = &'a dyn Fn() -> Reports;
@@ -141,7 +132,6 @@ struct Guard<'a, V> {
     crashes: u32,
     /// The last start has failed, and the disk is full or takes no writes.
     lacks_room: bool,
-    checkup: Checkup,
     ticket: Ticket,
     guarding: Guarding,
     /// The members that an operator has given up in this outage.
@@ -159,7 +149,6 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
         patience,
         crashes,
         lacks_room: false,
-        checkup: Checkup::new(),
         ticket,
         guarding,
         given_up,
@@ -175,7 +164,13 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
     let mut pause = Duration::ZERO;
     loop {
         pause = match guard.wait_and_start(pause) {
-            Ok((daemon, store)) => guard.serve(daemon, &store).map(|()| Duration::ZERO)?,
+            Ok((daemon, store)) => match guard.serve(daemon, &store) {
+                Err(crash) if crash.is::<Crashed>() && guard.disk.is_disposable() => {
+                    supervisor.note(&format!("starting again, since the daemon {crash}"));
+                    Duration::ZERO
+                }
+                ended => ended.map(|()| Duration::ZERO)?,
+            },
             Err(error) if error.is::<Stopped>() => return Err(error),
             Err(error) => {
                 supervisor.report(State::Waiting, &format!("to try again: {error:#}"));
@@ -203,7 +198,6 @@ impl<'a, V: Voter> Guard<'a, V> {
                 ticket: self.ticket,
                 remembers: self.disk.remembered_generations(),
             };
-            self.exchange.lend(contents.furthest.as_ref().and_then(|store| voter.database(store)));
             self.exchange.publish_about(waiting.clone(), &stamp);
             if Instant::now() < not_before {
                 self.supervisor.pause()?;
@@ -216,13 +210,19 @@ impl<'a, V: Voter> Guard<'a, V> {
                 self.await_still_disk()?;
                 bail!("the disk has changed");
             }
-            let step = rules::next_step(&process.name, self.ticket, &reports);
+            if contents.holding != Holding::Disposable && self.learns_of_disposal(&reports) {
+                return self.wait_and_start(Duration::ZERO);
+            }
+            let step = self.next_step(&reports);
             match &step {
                 Step::Rejoin { generation } if voter.others_have_quorum(&reports) => {
                     self.given_up = None;
                     let prepare =
                         |store: &Store, gather: Gather<'_>| voter.rejoin(store, &reports, gather);
                     return self.join(&step, generation, Position::default(), &contents, prepare);
+                }
+                Step::Rejoin { .. } if contents.holding == Holding::Disposable => {
+                    self.explain(&rules::Obstacle::Others)
                 }
                 Step::Rejoin { .. } => self.explain(&rules::obstacle(&reports)),
                 Step::Second { leader, generation, start } => {
@@ -234,7 +234,11 @@ impl<'a, V: Voter> Guard<'a, V> {
                 Step::LeadAfterLoss { known } => {
                     return self.lead(&Generation::after(known.clone()), &contents, &reports);
                 }
+                Step::Found => return self.lead(&Generation::random(), &contents, &reports),
                 Step::Wait(obstacle) => self.explain(obstacle),
+            }
+            if contents.holding == Holding::Disposable && read.elapsed() > TICKET_LIFETIME {
+                (self.ticket, read) = (rand::random(), Instant::now());
             }
             self.take_consent(&reports);
             // A store that could not be read or run may only have been on a full disk.
@@ -251,6 +255,22 @@ impl<'a, V: Voter> Guard<'a, V> {
             }
             self.supervisor.pause()?;
         }
+    }
+
+    fn next_step(&self, reports: &Reports) -> Step {
+        let name = &self.supervisor.process.name;
+        match self.disk.is_disposable() {
+            true => discarding::next_step(name, self.ticket, reports),
+            false => rules::next_step(name, self.ticket, reports),
+        }
+    }
+
+    /// Returns whether the data is disposable. A member may have been away when the nodes said so.
+    fn learns_of_disposal(&self, reports: &Reports) -> bool {
+        if discarding::is_announced(reports) {
+            self.disk.mark_disposable();
+        }
+        self.disk.is_disposable()
     }
 
     /// A member without room can neither lead nor second, and the others must not wait for it to.
@@ -289,11 +309,13 @@ impl<'a, V: Voter> Guard<'a, V> {
         self.supervisor.wait_for("a disk of its own", || {
             self.disk.check_is_ours().inspect_err(|_| self.exchange.withdraw())
         })?;
-        let contents = self.disk.read(|store| {
+        let mut contents = self.disk.read(|store| {
             ensure!(self.crashes < CRASHES_MAX, "the daemon keeps crashing on it");
-            let least = if self.lacks_room { Damage::TOTAL } else { Damage::NONE };
-            Ok(self.voter.read(store)?.map(|it| Reading { damage: it.damage.max(least), ..it }))
+            self.voter.read(store)
         });
+        if let Holding::Log(log) = &mut contents.holding {
+            log.lacks_room = self.lacks_room;
+        }
         // An order to stop cuts the reading short, and a good store would then be reported as lost.
         self.supervisor.check_not_stopped()?;
         Ok(contents)
@@ -302,6 +324,7 @@ impl<'a, V: Voter> Guard<'a, V> {
     /// Returns whether an operator has just accepted a loss.
     fn take_consent(&mut self, reports: &Reports) -> bool {
         let loss = rules::loss_to_accept(&self.supervisor.process.name, reports);
+        let loss = loss.filter(|_| !self.disk.is_disposable());
         let Some(members) = loss.filter(|_| consent::take(&self.supervisor.process.run_folder()))
         else {
             return false;
@@ -341,65 +364,23 @@ impl<'a, V: Voter> Guard<'a, V> {
     ) -> Result<Started<'a>> {
         // The reports that led here may be old. No new leader can arise once this is published.
         self.exchange.publish(Phase::Joining);
-        let name = &self.supervisor.process.name;
-        let still = rules::next_step(name, self.ticket, &self.exchange.gather());
-        ensure!(still == *step, "another member has moved");
+        ensure!(self.next_step(&self.exchange.gather()) == *step, "another member has moved");
 
         let store = Store { counts_from, ..self.disk.create_empty(generation, contents)? };
         let command = prepare(&store, &|| self.exchange.gather())?;
         let mut daemon = self.start(&store, command)?;
-        self.await_quorum(&mut daemon, "catching up with the others", |reports| {
-            rules::all_stopped(reports) || rules::is_superseded(generation, reports)
-        })?;
-        for (earlier, damage) in self.stores_to_replace(contents) {
-            self.keep_if_sounder(&earlier, damage, &store, &mut daemon)?;
+        let is_disposable = contents.holding == Holding::Disposable;
+        let joined = self.await_quorum(&mut daemon, "catching up with the others", |reports| {
+            rules::all_stopped(reports)
+                || rules::is_superseded(generation, reports)
+                || is_disposable && discarding::all_stopped(generation, reports)
+        });
+        if joined.as_ref().is_err_and(|error| error.is::<Crashed>()) && self.disk.has_room() {
+            self.voter.crashed_on_copy(&store);
         }
+        joined?;
         self.establish(&store)?;
         Ok((daemon, store))
-    }
-
-    /// These are two if a join was cut short before its copy had been examined.
-    fn stores_to_replace(&self, contents: &Contents) -> Vec<(Store, Damage)> {
-        let (Holding::Log(log), Some(furthest)) = (&contents.holding, &contents.furthest) else {
-            return Vec::new();
-        };
-        let other = self.disk.established().filter(|store| store.folder != furthest.folder);
-        let with_damage = |store: Store| {
-            let damage = self.voter.read(&store.folder).ok()??.damage;
-            Some((store, damage))
-        };
-        [(furthest.clone(), log.damage)].into_iter().chain(other.and_then(with_damage)).collect()
-    }
-
-    /// Sets the `earlier` store aside, unless the `copy` that takes its place is shown to have no more
-    /// than its `damage`, once it has been mended.
-    fn keep_if_sounder(
-        &self,
-        earlier: &Store,
-        damage: Damage,
-        copy: &Store,
-        daemon: &mut Daemon<'_>,
-    ) -> Result<()> {
-        let mut found = None;
-        for _ in 0..EXAMINATIONS_MAX {
-            found = self.voter.examine(copy).ok();
-            if found > Some(Damage::NONE) && self.voter.mend(copy, earlier).is_ok() {
-                found = self.voter.examine(copy).ok();
-            }
-            if found.unwrap_or(Damage::TOTAL) <= damage {
-                return Ok(());
-            }
-            self.watch(daemon)?;
-        }
-        let aside = self.disk.set_aside(earlier)?;
-        let kept = format!("its earlier store is kept in {}", aside.display());
-        match found {
-            Some(_) => self
-                .supervisor
-                .set_alarm(Some(format!("it has copied damage from the others: {kept}"))),
-            None => self.supervisor.note(&format!("its copy cannot be examined: {kept}")),
-        }
-        Ok(())
     }
 
     fn lead(
@@ -408,7 +389,11 @@ impl<'a, V: Voter> Guard<'a, V> {
         shown: &Contents,
         seen: &Reports,
     ) -> Result<Started<'a>> {
-        const ACTIVITY: &str = "leading, since no member has a later log";
+        let is_disposable = shown.holding == Holding::Disposable;
+        let activity = match is_disposable {
+            true => "leading an empty etcd, which the nodes will rebuild from the store",
+            false => "leading, since no member has a later log",
+        };
         // Of two that both think themselves furthest, at least one sees the other's claim.
         let name = &self.supervisor.process.name;
         let leading = |seconds| Phase::Leading { seconds, generation: generation.clone() };
@@ -424,44 +409,27 @@ impl<'a, V: Voter> Guard<'a, V> {
             None => self.disk.create_empty(generation, &contents)?,
         };
         let store = Store { generation: generation.clone(), ..found.clone() };
-        for lender in rules::lenders(name, seen) {
-            match self.borrow(lender, &store) {
-                Ok(()) => {
-                    self.supervisor
-                        .note(&format!("replaced its damaged database by that of {lender}"));
-                    break;
-                }
-                Err(error) => {
-                    self.supervisor.note(&format!("cannot use the database of {lender}: {error:#}"))
-                }
-            }
-        }
         let command = match contents.furthest {
             Some(_) => self.voter.resume(&store)?,
             None => self.voter.found(&store)?,
         };
         let mut daemon = self.start(&found, command)?;
-        self.supervisor.report(State::Starting, ACTIVITY);
+        self.supervisor.report(State::Starting, activity);
         let chosen = self.choose_seconds(&mut daemon, &store, seen, &contents.holding);
         let led = chosen.and_then(|seconds| {
             // Only now: a log that finds no seconds must not outrank those that were given up.
             self.disk.mark_started(&store)?;
             self.exchange.publish(leading(seconds.clone()));
-            self.await_quorum(&mut daemon, ACTIVITY, |reports| {
+            self.await_quorum(&mut daemon, activity, |reports| {
                 rules::seconds_have_left(&seconds, reports)
                     || rules::is_superseded(generation, reports)
+                    || is_disposable && discarding::seconds_have_left(&seconds, reports)
             })
         });
         self.crashes += u32::from(led.as_ref().is_err_and(|error| error.is::<Crashed>()));
         led?;
         self.establish(&store)?;
         Ok((daemon, store))
-    }
-
-    fn borrow(&self, lender: &str, store: &Store) -> Result<()> {
-        let copy = NamedTempFile::new_in(&store.folder)?;
-        self.exchange.borrow(lender, copy.as_file())?;
-        self.voter.adopt(store, copy)
     }
 
     fn start(&mut self, store: &Store, command: Command) -> Result<Daemon<'a>> {
@@ -564,17 +532,17 @@ impl<'a, V: Voter> Guard<'a, V> {
         Ok(())
     }
 
-    fn should_copy_anew(&mut self, store: &Store) -> bool {
-        let serves = |phase: &Option<Phase>| matches!(phase, Some(Phase::Serving { .. }));
-        let can_be_spared = || self.exchange.gather().values().all(serves);
-        self.checkup.finds_new_damage(|| self.voter.examine(store).ok().filter(|_| can_be_spared()))
+    /// Returns the reason, if the data is disposable and in doubt.
+    fn reason_to_discard(&self) -> Option<String> {
+        if self.disk.is_disposable() || self.voter.is_disposable() {
+            self.disk.mark_disposable();
+        }
+        self.voter.doubt().filter(|_| self.disk.is_disposable())
     }
 
     /// Returns, with the daemon stopped, once the members must compare their logs, or have gone on
-    /// without this one, or it hangs, or its store is damaged.
+    /// without this one, or it hangs, or its data is to be discarded.
     fn serve(&mut self, mut daemon: Daemon<'_>, store: &Store) -> Result<()> {
-        // Each check tries again what fails here.
-        let _ = self.voter.mend_after_own_copying(store);
         self.supervisor.report(State::Ready, "");
         let [mut checked, mut had_quorum, mut asked] = [Instant::now(); 3];
         let mut stuck_checks = 0;
@@ -597,10 +565,7 @@ impl<'a, V: Voter> Guard<'a, V> {
                 break "since it serves nothing, and the others do";
             }
             match has_quorum {
-                Some(true) if !is_stuck => {
-                    let _ = self.voter.mend_after_own_copying(store);
-                    self.supervisor.report(State::Ready, "");
-                }
+                Some(true) if !is_stuck => self.supervisor.report(State::Ready, ""),
                 Some(false) => self.supervisor.report(State::Waiting, "for a quorum"),
                 Some(true) | None => {}
             }
@@ -615,13 +580,21 @@ impl<'a, V: Voter> Guard<'a, V> {
                 if rules::is_superseded(&store.generation, &reports) {
                     break "since the others have gone on without this member";
                 }
-                let must_stop = rules::must_stop(&reports, had_quorum.elapsed());
-                if lacks_quorum && (must_stop || self.take_consent(&reports)) {
+                if self.learns_of_disposal(&reports) {
+                    let time = had_quorum.elapsed();
+                    if lacks_quorum && discarding::must_stop(&store.generation, &reports, time) {
+                        break "so that a majority can start empty";
+                    }
+                } else if lacks_quorum
+                    && (rules::must_stop(&reports, had_quorum.elapsed())
+                        || self.take_consent(&reports))
+                {
                     break "so that all members can compare their logs";
                 }
             }
-            if self.checkup.is_due() && self.should_copy_anew(store) {
-                break "to replace its damaged store";
+            if let Some(reason) = has_quorum.and_then(|_| self.reason_to_discard()) {
+                self.supervisor.note(&format!("etcd's data is in doubt: {reason}"));
+                break "so that a majority can start empty";
             }
             checked = Instant::now();
         };

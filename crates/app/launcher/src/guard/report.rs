@@ -2,15 +2,13 @@
 //! its current phase. This cannot go through etcd or Ceph, since it is needed when they are down.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{Cursor, Read};
+use std::io::Read;
 use std::net::TcpStream;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +19,6 @@ use crate::listener::{Listener, SILENCE_LIMIT, impatient};
 use crate::process::Process;
 use crate::tls;
 
-/// A caller that names this protocol gets a waiting member's database, in place of its report.
-const BORROWING: &[u8] = b"contrail-database";
 const REPORT_BYTES_MAX: u64 = 64 << 10;
 /// A guard that hangs, as on its disk, falls silent after this time. The others can then do without it.
 const REPORT_LIFETIME: Duration = Duration::from_secs(30);
@@ -65,6 +61,8 @@ pub(crate) enum Holding {
         reason: String,
     },
     Log(Log),
+    /// Whatever the disk holds will never be used again.
+    Disposable,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -77,18 +75,9 @@ pub(crate) struct Log {
     /// A majority's logs are known to have gone this far.
     #[serde(default)]
     pub committed: Position,
+    /// The member's last start has failed on a full disk.
     #[serde(default)]
-    pub damage: Damage,
-}
-
-/// How many entries of a store are damaged. Whoever copies the store gets them too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Damage(pub u32);
-
-impl Damage {
-    pub(crate) const NONE: Damage = Damage(0);
-    /// The entries cannot even be counted, or no daemon can start on the store.
-    pub(crate) const TOTAL: Damage = Damage(u32::MAX);
+    pub lacks_room: bool,
 }
 
 impl Log {
@@ -133,46 +122,18 @@ pub(super) struct Exchange {
     port: Port,
     client: Arc<ClientConfig>,
     phase: Arc<Published>,
-    lent: Arc<Mutex<Option<PathBuf>>>,
     _listener: Listener,
 }
 
 impl Exchange {
     pub(super) fn open(process: &Process) -> Result<Exchange> {
         let port = if process.role == Role::Etcd { Port::EtcdGuard } else { Port::MonitorGuard };
-        let (mut server, client) = tls::mutual(&process.config.tls_files())?;
-        Arc::make_mut(&mut server).alpn_protocols.push(BORROWING.into());
-        let (phase, lent) = (Arc::<Published>::default(), Arc::<Mutex<Option<PathBuf>>>::default());
-        let (published, offered) = (phase.clone(), lent.clone());
-        let _listener = Listener::open(process.host().listen(port), server, move |protocol| {
-            let phase = current(&published);
-            if protocol.is_none() {
-                return Ok(Box::new(Cursor::new(serde_json::to_vec(&phase)?)));
-            }
-            let path =
-                lock(&offered).clone().filter(|_| matches!(phase, Some(Phase::Waiting { .. })));
-            Ok(Box::new(File::open(path.context("nothing is lent")?)?))
-        })?;
-        Ok(Exchange { process: process.clone(), port, client, phase, lent, _listener })
-    }
-
-    /// The others may copy this file while the member waits.
-    pub(super) fn lend(&self, database: Option<PathBuf>) {
-        *lock(&self.lent) = database;
-    }
-
-    pub(super) fn borrow(&self, lender: &str, mut copy: &File) -> Result<()> {
-        let role = self.process.role;
-        let host =
-            self.process.config.cluster.hosts_with(role).find(|it| it.process_name(role) == lender);
-        let mut client = self.client.clone();
-        Arc::make_mut(&mut client).alpn_protocols.push(BORROWING.into());
-        let mut stream = self.call(host.context("it is no member")?, client)?;
-        while std::io::copy(&mut (&mut stream).take(REPORT_BYTES_MAX), &mut copy)? > 0 {
-            self.renew();
-        }
-        ensure!(stream.conn.alpn_protocol().is_some(), "its release lends none");
-        Ok(())
+        let (server, client) = tls::mutual(&process.config.tls_files())?;
+        let phase = Arc::<Published>::default();
+        let published = phase.clone();
+        let reply = move || Ok(serde_json::to_vec(&current(&published))?);
+        let _listener = Listener::open(process.host().listen(port), server, reply)?;
+        Ok(Exchange { process: process.clone(), port, client, phase, _listener })
     }
 
     pub(super) fn publish(&self, phase: Phase) {
@@ -210,17 +171,11 @@ impl Exchange {
         if host.name == self.process.host().name {
             return Ok(current(&self.phase));
         }
-        Ok(serde_json::from_reader(self.call(host, self.client.clone())?.take(REPORT_BYTES_MAX))?)
-    }
-
-    fn call(
-        &self,
-        host: &Host,
-        client: Arc<ClientConfig>,
-    ) -> Result<StreamOwned<ClientConnection, TcpStream>> {
         let socket = TcpStream::connect_timeout(&host.resolve(self.port)?, SILENCE_LIMIT)?;
         let name = host.address().to_owned().try_into()?;
-        Ok(StreamOwned::new(ClientConnection::new(client, name)?, impatient(socket)?))
+        let connection = ClientConnection::new(self.client.clone(), name)?;
+        let stream = StreamOwned::new(connection, impatient(socket)?);
+        Ok(serde_json::from_reader(stream.take(REPORT_BYTES_MAX))?)
     }
 }
 
@@ -230,7 +185,7 @@ fn current(published: &Published) -> Option<Phase> {
         .then_some(phase)
 }
 
-fn lock<T>(phase: &Mutex<T>) -> MutexGuard<'_, T> {
+fn lock(phase: &Published) -> MutexGuard<'_, Option<Report>> {
     phase.lock().expect("nothing panics while it holds the phase")
 }
 

@@ -6,10 +6,10 @@ use std::fmt;
 use std::time::Duration;
 
 use super::generation::{self, Generation, Number};
-use super::report::{Damage, Holding, Log, Phase, Position, Reports, Seconds, Ticket};
+use super::report::{Holding, Log, Phase, Position, Reports, Seconds, Ticket};
 
 /// Far longer than an election takes.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
@@ -29,6 +29,8 @@ pub(super) enum Step {
     LeadAfterLoss {
         known: BTreeSet<Number>,
     },
+    /// An empty etcd, in a new generation.
+    Found,
     Wait(Obstacle),
 }
 
@@ -50,17 +52,11 @@ pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
     if let Some(generation) = serving_generation(reports) {
         return Step::Rejoin { generation: generation.clone() };
     }
-    let mut waiting = Vec::new();
-    for (member, phase) in answers() {
-        match phase {
-            Phase::Leading { seconds, generation } if seconds.named.get(name) == Some(&ticket) => {
-                let (leader, start) = (member.clone(), seconds.start);
-                return Step::Second { leader, generation: generation.clone(), start };
-            }
-            Phase::Waiting { .. } => waiting.push((member, log(phase))),
-            _ => {}
-        }
+    if let Some(step) = call_to_second(name, ticket, reports) {
+        return step;
     }
+    let waiting = answers().filter(|(_, phase)| matches!(phase, Phase::Waiting { .. }));
+    let mut waiting = Vec::from_iter(waiting.map(|(member, phase)| (member, log(phase))));
     let obstacle = obstacle(reports);
     if waiting.len() < answers().count() {
         return Step::Wait(obstacle);
@@ -81,40 +77,37 @@ pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
     }
 }
 
+/// The step for the member `name`, if a leader has named it.
+pub(super) fn call_to_second(name: &str, ticket: Ticket, reports: &Reports) -> Option<Step> {
+    reports.iter().find_map(|(member, phase)| match phase.as_ref()? {
+        Phase::Leading { seconds, generation } if seconds.named.get(name) == Some(&ticket) => {
+            let (leader, start) = (member.clone(), seconds.start);
+            Some(Step::Second { leader, generation: generation.clone(), start })
+        }
+        _ => None,
+    })
+}
+
 /// A member that is waiting, with its log.
 type Candidate<'a> = (&'a String, Option<&'a Log>);
 
-/// The furthest log leads, and all others copy its store. So the most damaged stores are left out, as
-/// lost ones are, if the rest are a majority of the `members` and lack nothing that is known committed.
+/// The furthest log leads. Members whose disks are full are left out, as those with lost disks
+/// are, if the rest are a majority of the `members` and lack nothing that is known committed.
 fn choose_leader<'a>(waiting: &[Candidate<'a>], members: usize) -> Option<Candidate<'a>> {
     let merit = |&(member, log): &Candidate<'a>| {
-        (log.map(|log| (log.rank(), Reverse(log.damage))), Reverse(member))
+        (log.map(|log| (log.rank(), !log.lacks_room)), Reverse(member))
     };
     let logs = || waiting.iter().filter_map(|(_, log)| *log);
     let has_all_commits = |(_, log): &Candidate<'_>| {
         let reach = log.map(|log| (log.generation.number, log.position));
         logs().all(|other| reach >= Some((other.generation.number, other.committed)))
     };
-    let best_within = |tolerated| {
-        let is_sound = |(_, log): &Candidate<'_>| log.is_some_and(|log| log.damage <= tolerated);
-        let sound = Vec::from_iter(waiting.iter().copied().filter(is_sound));
-        let are_a_majority = sound.len() * 2 > members;
-        sound.into_iter().max_by_key(merit).filter(|best| are_a_majority && has_all_commits(best))
-    };
-    let levels = BTreeSet::from_iter(logs().map(|log| log.damage));
-    levels.into_iter().find_map(best_within).or_else(|| waiting.iter().copied().max_by_key(merit))
-}
-
-/// If the store of `leader` is damaged, the members whose stores are sound, and of the same history.
-pub(super) fn lenders<'a>(leader: &str, reports: &'a Reports) -> Vec<&'a String> {
-    let log_of = |name: &str| reports[name].as_ref().and_then(log);
-    let Some(own) = log_of(leader).filter(|own| own.damage > Damage::NONE) else {
-        return Vec::new();
-    };
-    let fits = |other: &Log| {
-        other.damage == Damage::NONE && other.generation.number == own.generation.number
-    };
-    reports.keys().filter(|name| log_of(name).is_some_and(fits)).collect()
+    let has_room = |(_, log): &Candidate<'_>| log.is_some_and(|log| !log.lacks_room);
+    let able = Vec::from_iter(waiting.iter().copied().filter(has_room));
+    let are_a_majority = able.len() * 2 > members;
+    let best = able.into_iter().max_by_key(merit);
+    best.filter(|best| are_a_majority && has_all_commits(best))
+        .or_else(|| waiting.iter().copied().max_by_key(merit))
 }
 
 /// The one generation in which members serve that have not been given up.
@@ -191,10 +184,14 @@ pub(super) fn all_stopped(reports: &Reports) -> bool {
 
 /// Whether so many of a leader's seconds have started over that the rest make no majority.
 pub(super) fn seconds_have_left(seconds: &Seconds, reports: &Reports) -> bool {
+    too_few_remain(seconds, reports, !loss_is_accepted(reports))
+}
+
+pub(super) fn too_few_remain(seconds: &Seconds, reports: &Reports, silent_remain: bool) -> bool {
     let remains = |&(name, named): &(&String, &Ticket)| match &reports[name] {
         Some(Phase::Waiting { ticket, .. }) => ticket == named,
         Some(_) => true,
-        None => !loss_is_accepted(reports),
+        None => silent_remain,
     };
     seconds.named.iter().filter(remains).count() < seconds.needed
 }
@@ -287,7 +284,7 @@ fn names(reports: &Reports, test: impl Fn(&Option<Phase>) -> bool) -> Vec<String
     reports.iter().filter(|(_, phase)| test(phase)).map(|(name, _)| name.clone()).collect()
 }
 
-fn count(reports: &Reports, test: fn(&Phase) -> bool) -> usize {
+pub(super) fn count(reports: &Reports, test: fn(&Phase) -> bool) -> usize {
     reports.values().flatten().filter(|phase| test(phase)).count()
 }
 
@@ -325,11 +322,10 @@ impl fmt::Display for Obstacle {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
-    use crate::guard::Damage;
 
-    const TICKET: Ticket = 1;
+    pub(crate) const TICKET: Ticket = 1;
 
     fn seconds(names: &str, ticket: Ticket) -> Seconds {
         let named = names.chars().map(|name| (name.to_string(), ticket)).collect();
@@ -337,7 +333,7 @@ mod tests {
     }
 
     /// From 100 on, a generation has a key, and knows the others of its hundred that are below it.
-    fn generation(short: Number) -> Generation {
+    pub(crate) fn generation(short: Number) -> Generation {
         let number = |short| if short < 100 { short } else { 2_000_000_000 + short };
         Generation {
             number: number(short),
@@ -345,11 +341,11 @@ mod tests {
         }
     }
 
-    /// Members `a`, `b` and so on, one word each: `-` is silent, `new` and `lost` hold no log,
+    /// Members `a`, `b` and so on, one word each: `-` is silent, `new`, `lost` and `disposable` hold no log,
     /// `GENERATION.TERM.INDEX` holds one, `founding` holds one that is not established, and a final
     /// `!` accepts the loss of `a` and `b`. `woken` serves in an earlier generation than the rest,
-    /// and `serving@GENERATION` in that one. A log may go on with `.DAMAGE.COMMITTED`.
-    fn reports(words: &str) -> Reports {
+    /// and `serving@GENERATION` in that one. A log may go on with `.LACKS_ROOM.COMMITTED`.
+    pub(crate) fn reports(words: &str) -> Reports {
         let phase = |word: &str| {
             let holding = match word.trim_end_matches('!') {
                 "-" => return None,
@@ -378,6 +374,7 @@ mod tests {
                     ..Log::default()
                 }),
                 "new" => Holding::New,
+                "disposable" => Holding::Disposable,
                 "lost" => Holding::Lost { reason: String::new() },
                 log => {
                     let numbers: Vec<u64> = log.split('.').map(|n| n.parse().unwrap()).collect();
@@ -386,7 +383,7 @@ mod tests {
                         generation: generation(numbers[0] as u32),
                         position,
                         is_established: true,
-                        damage: Damage(numbers.get(3).map_or(0, |&count| count as u32)),
+                        lacks_room: numbers.get(3) == Some(&1),
                         committed: Position(numbers[1], numbers.get(4).copied().unwrap_or(0)),
                     })
                 }
@@ -417,7 +414,6 @@ mod tests {
             ("0.2.9 0.3.5 lost", "b leads 0"),
             ("0.2.9.1.9 0.2.9 0.2.9", "b leads 0"),
             ("0.2.9.1.8 0.2.7 0.2.8", "c leads 0"),
-            ("0.2.9.2.8 0.2.8.1.8 0.2.8.1.8", "b leads 0"),
             ("0.2.9.1.9 0.2.9.1.9 0.2.9", "c leads 0"),
             ("0.2.9.1.8 0.2.7 0.2.3", "a leads 0"),
             ("0.2.9.1.8 lost 0.2.8", "a leads 0"),
@@ -461,6 +457,7 @@ mod tests {
                 Step::LeadAfterLoss { known } => {
                     Some(format!("{name} leads {}", short(*known.last().unwrap()) + 1))
                 }
+                Step::Found => Some(format!("{name} founds")),
                 Step::Wait(_) => None,
             });
             assert_eq!(moves.collect::<Vec<_>>().join(", "), expected, "{members}");

@@ -1,11 +1,13 @@
 //! What can happen to a process's disk.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use contrail_launcher::testing::TestCluster;
+use rand::prelude::*;
 use tempfile::TempDir;
 
 use crate::eventually;
@@ -53,17 +55,36 @@ pub(crate) fn edit_notes(cluster: &TestCluster, name: &str, old: &str, new: &str
 /// Overwrites the start of every file but the launcher's own notes, which is the harder case: the
 /// disk still looks as if it held a store.
 pub(crate) fn damage(cluster: &TestCluster, name: &str) {
-    let mut folders = vec![cluster.status(name).unwrap().data];
+    for file in files(cluster, name).iter().filter(|file| file.metadata().unwrap().len() > 1024) {
+        file.write_all_at(&[0xa5; 16384], 0).unwrap();
+    }
+}
+
+/// Flips a few bits in every file, the launcher's own notes included.
+pub(crate) fn flip_bits(cluster: &TestCluster, name: &str, random: &mut StdRng) {
+    for mut file in files(cluster, name) {
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).unwrap();
+        let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        for _ in 0..written.min(3) {
+            let place = random.random_range(0..written);
+            file.write_all_at(&[bytes[place] ^ 1 << random.random_range(0..8)], place as u64)
+                .unwrap();
+        }
+    }
+}
+
+fn files(cluster: &TestCluster, name: &str) -> Vec<fs::File> {
+    let (mut folders, mut files) = (vec![cluster.status(name).unwrap().data], Vec::new());
     while let Some(folder) = folders.pop() {
         for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
-            if path.is_dir() {
-                folders.push(path);
-            } else if path.metadata().unwrap().len() > 1024 {
-                let file = fs::File::options().write(true).open(path).unwrap();
-                file.write_all_at(&[0xa5; 16384], 0).unwrap();
+            match path.is_dir() {
+                true => folders.push(path),
+                false => files.push(fs::File::options().read(true).write(true).open(path).unwrap()),
             }
         }
     }
+    files
 }
 
 fn copy(from: &Path, to: &Path) -> Result<(), std::process::ExitStatus> {

@@ -1,9 +1,8 @@
 //! Real etcd and Ceph under faults.
 
-mod bad_sectors;
 mod disks;
+mod disposable;
 mod five_members;
-mod flipped_keys;
 mod preparing;
 mod rejoin;
 mod slow_leader;

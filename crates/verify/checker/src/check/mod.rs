@@ -11,6 +11,7 @@ mod recordings;
 mod retention;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -44,6 +45,8 @@ pub enum Promise {
     DeletedStaysDeleted,
     ClaimIsKept,
     PastIsKept,
+    TokenSaved,
+    RevokedStaysRevoked,
     LinkEnds,
     GraphIsUsed,
     RunIsFollowed,
@@ -111,6 +114,7 @@ impl Report {
         recordings::check(ledger, &mut self.verdict);
         claims::check(ledger, &mut self.verdict);
         retention::check(ledger, &mut self.verdict);
+        tokens::check(ledger, &mut self.verdict);
         graphs::check(ledger, &mut self.verdict);
         lookups::check(ledger, &mut self.verdict);
         self.overload += &overload::check(ledger, &mut self.verdict);
@@ -211,6 +215,7 @@ fn is_honest(exchange: &Exchange) -> bool {
                 .contains(&code);
         }
         Request::Status { .. } | Request::Cancel { .. } => &["unknown_query"],
+        Request::UseToken { .. } => &["unauthenticated"],
         Request::Submit(_) => &["busy", "unknown_recording", "bad_input"],
         // The program repeats a manifest by itself.
         Request::Save { .. } if exchange.node != COMMAND => &["busy"],

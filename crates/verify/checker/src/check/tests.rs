@@ -482,3 +482,20 @@ fn only_an_acknowledged_deletion_is_sure_and_a_hold_forbids_it() {
     inspected(&[(Change::Hold, true), delete(true)], &[], &[]).breaks(&[ClaimIsKept]);
     inspected(&[(Change::Hold, true), delete(false)], &[], &[]).breaks(&[ClaimIsKept]);
 }
+
+#[test]
+fn a_token_works_until_it_is_revoked_and_never_after() {
+    let (using, revoking) =
+        (|| Request::UseToken { token: "t".into() }, || Request::RevokeToken { token: "t".into() });
+    let refused = || Reply::Refused(refusal("unauthenticated"));
+    Trial::sound().then(using(), Reply::Done).breaks(&[]);
+    Trial::sound().then(using(), refused()).breaks(&[TokenSaved]);
+    // Each exchange takes a second, so the third use is the first that must be refused.
+    let used_after = |revocation: Reply, last: Reply| {
+        let trial = Trial::sound().then(revoking(), revocation).then(using(), Reply::Done);
+        trial.then(using(), refused()).then(using(), last)
+    };
+    used_after(Reply::Done, refused()).breaks(&[]);
+    used_after(Reply::Done, Reply::Done).breaks(&[RevokedStaysRevoked]);
+    used_after(Reply::Refused(refusal("unavailable")), Reply::Done).breaks(&[]);
+}

@@ -110,14 +110,14 @@ impl Nemesis<'_> {
     }
 
     /// Afterwards all members of etcd have disks from before `work`. The nodes are started again,
-    /// as the runbook says.
+    /// so that only the store can tell them.
     fn forget_in_etcd<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let members = self.lab.with_role(Role::Etcd);
         members.iter().try_for_each(|member| self.snapshot(member))?;
         self.lab.heal()?;
         let outcome = block_on(work)?;
         self.lab.kill(&[&members[..], &self.lab.with_role(Role::Node)].concat())?;
-        members.iter().try_for_each(|member| member.disk.roll_back())?;
+        self.lab.roll_etcd_back()?;
         self.lab.heal()?;
         Ok(outcome)
     }

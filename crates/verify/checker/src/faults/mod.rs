@@ -8,6 +8,7 @@ mod aim;
 mod claims;
 mod detour;
 mod disasters;
+mod etcd;
 mod graphs;
 mod plan;
 mod sectors;
@@ -22,12 +23,11 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{FutureExt, OptionFuture};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use plan::{Disaster, Harm, Kind, Mishap, Strike, Target};
+pub use plan::{Disaster, Harm, Kind, Loss, Mishap, Strike, Target};
 
 use crate::check::{Coverage, Report};
 use crate::corpus::Corpus;
@@ -99,7 +99,6 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
         true => Some(Arc::new(Keeper::new(trial, &lab.client_file(), &crowd.contrail).await?)),
         false => None,
     };
-    let (begin_load, load_may_begin) = oneshot::channel();
     let striking = spawn_blocking({
         let (lab, scene, trial) = (lab.clone(), scene.clone(), trial.to_owned());
         let keeper = keeper.clone();
@@ -116,7 +115,7 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
                 remark: String::new(),
                 awaits_link: false,
             }
-            .run(&strikes, &coverage, begin_load)
+            .run(&strikes, &coverage)
         }
     });
     let ending = scene.ending.clone();
@@ -124,9 +123,6 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
         tokio::select! { _ = interruption.recv() => {}, _ = termination.recv() => {} }
         ending.cancel();
     });
-    if load_may_begin.await.is_err() {
-        return striking.await?;
-    }
     let probing = store_probe::keep_probing(store, trial.to_owned());
     let _probing = AbortOnDropHandle::new(tokio::spawn(probing));
     let client_file = lab.client_file();
@@ -147,19 +143,10 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
 }
 
 impl Nemesis<'_> {
-    fn run(
-        &mut self,
-        strikes: &[Strike],
-        coverage: &[Coverage],
-        begin_load: oneshot::Sender<()>,
-    ) -> Result<()> {
-        let (early, others): (Vec<_>, Vec<_>) =
-            strikes.iter().partition(|each| each.precedes_load());
-        self.inflict_all(&early)?;
-        _ = begin_load.send(());
+    fn run(&mut self, strikes: &[Strike], coverage: &[Coverage]) -> Result<()> {
         self.await_service()?;
         sleep(CALM);
-        self.inflict_all(&others)?;
+        self.inflict_all(strikes)?;
         self.await_coverage(coverage)
     }
 
@@ -193,6 +180,7 @@ impl Nemesis<'_> {
             Strike::Several(disaster) => self.strike_several(disaster),
             Strike::Graphs(harm) => self.harm_graphs(harm),
             Strike::Claims(mishap) => self.endanger_claims(mishap),
+            Strike::Etcd { loss, and_node } => self.harm_etcd(loss, and_node),
         };
         self.awaits_link = false;
         let lifted = self.lifted.take().unwrap_or_else(history::now);
@@ -201,7 +189,7 @@ impl Nemesis<'_> {
         let fault =
             Fault { began, lifted, kind, target, recovered: healed.is_ok().then(history::now) };
         fault_log::append(&self.trial, &fault, &std::mem::take(&mut self.remark))?;
-        healed.and_then(|()| if strike.precedes_load() { Ok(()) } else { self.await_service() })
+        healed.and_then(|()| self.await_service())
     }
 
     fn begin(&mut self) {

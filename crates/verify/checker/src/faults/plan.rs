@@ -6,16 +6,17 @@ use std::str::FromStr;
 use clap::ValueEnum;
 use rand::{rngs::StdRng, seq::SliceRandom};
 
-use crate::fault_log::{CLAIMS, GRAPHS, SEVERAL};
+use crate::fault_log::{CLAIMS, ETCD, ETCD_AND_NODE, GRAPHS, SEVERAL};
 use crate::lab::{Role, Shape};
 
-/// Written `KIND:TARGET`, `HARM:graphs`, `MISHAP:claims`, or as the name of a disaster.
+/// Written `KIND:TARGET`, `HARM:graphs`, `MISHAP:claims`, `LOSS:etcd`, `LOSS:etcd-and-node`, or as the name of a disaster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Strike {
     One(Kind, Target),
     Several(Disaster),
     Graphs(Harm),
     Claims(Mishap),
+    Etcd { loss: Loss, and_node: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -94,6 +95,16 @@ pub enum Harm {
     Replace,
 }
 
+/// What has happened to etcd's disks when its members come back from a blackout of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Loss {
+    Empty,
+    /// All members start from disks that are some seconds old.
+    RollBack,
+    /// Anywhere in the leader's files: first while it runs and another member rejoins, and again while it is down.
+    FlipBits,
+}
+
 /// What befalls a user who looks after claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Mishap {
@@ -140,6 +151,8 @@ pub(crate) fn shuffled(random: &mut StdRng, count: usize, shape: Shape) -> Vec<S
     let mut deck: Vec<_> =
         Kind::value_variants().iter().flat_map(targets).chain(disasters).chain(harms).collect();
     deck.extend(Mishap::value_variants().iter().copied().map(Strike::Claims));
+    let losses = |&loss| [false, true].map(|and_node| Strike::Etcd { loss, and_node });
+    deck.extend(Loss::value_variants().iter().flat_map(losses));
     deck.retain(|strike| strike.is_possible(shape));
     let mut strikes = Vec::new();
     while strikes.len() < count {
@@ -157,12 +170,10 @@ impl Strike {
             Strike::Several(disaster) => (name(&disaster), SEVERAL.into()),
             Strike::Graphs(harm) => (name(&harm), GRAPHS.into()),
             Strike::Claims(mishap) => (name(&mishap), CLAIMS.into()),
+            Strike::Etcd { loss, and_node } => {
+                (name(&loss), if and_node { ETCD_AND_NODE } else { ETCD }.into())
+            }
         }
-    }
-
-    /// A rollback of etcd may rightly lose queries and tokens, so it strikes before the load has any.
-    pub(crate) fn precedes_load(self) -> bool {
-        matches!(self, Strike::Claims(Mishap::EtcdRollback | Mishap::InterruptedRebuild))
     }
 
     fn is_possible(self, Shape { isolated, retention, .. }: Shape) -> bool {
@@ -213,6 +224,9 @@ impl FromStr for Strike {
         match text.split_once(':') {
             Some((harm, GRAPHS)) => parse(harm).map(Strike::Graphs),
             Some((mishap, CLAIMS)) => parse(mishap).map(Strike::Claims),
+            Some((loss, target @ (ETCD | ETCD_AND_NODE))) => {
+                Ok(Strike::Etcd { loss: parse(loss)?, and_node: target == ETCD_AND_NODE })
+            }
             Some((kind, target)) => Ok(Strike::One(parse(kind)?, parse(target)?)),
             None => parse(text).map(Strike::Several),
         }

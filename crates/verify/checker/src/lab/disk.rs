@@ -1,6 +1,7 @@
 //! A machine's disk, and what can happen to it.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -17,6 +18,7 @@ const IMAGE_BYTES: u64 = 8 << 30;
 const BLOCK_BYTES: u64 = 4096;
 const DAMAGED_PLACES_PER_FILE: usize = 16;
 const DAMAGED_BYTES_PER_PLACE: u64 = 64;
+const BYTES_PER_FLIPPED_BIT: usize = 64 << 10;
 const FILLER: &str = "filler";
 
 /// A folder, which may be a file system of its own. Dropping it removes it.
@@ -55,9 +57,7 @@ impl Disk {
 
     /// Overwrites parts of every file.
     pub(crate) fn damage(&self, random: &mut StdRng) -> Result<()> {
-        let files =
-            run(Command::new("find").arg(&self.folder).args(["-type", "f", "-size", "+0"]))?;
-        for path in files.lines() {
+        for path in self.files()?.lines() {
             let file = File::options().write(true).open(path)?;
             let metadata = file.metadata()?;
             // The written part of a sparse file is mostly at its start.
@@ -71,6 +71,29 @@ impl Disk {
             }
         }
         Ok(())
+    }
+
+    /// Flips bits in the written part of every file, at least one in each. The machine may be running.
+    pub(crate) fn flip_bits(&self, random: &mut StdRng) -> Result<()> {
+        for path in self.files()?.lines() {
+            // A running daemon may have removed it.
+            let Ok(mut file) = File::options().read(true).write(true).open(path) else { continue };
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            for _ in 0..written.div_ceil(BYTES_PER_FLIPPED_BIT) {
+                let (offset, mut byte) = (random.random_range(0..written) as u64, [0]);
+                file.read_at(&mut byte, offset)?;
+                file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// One path on each line, of the files that are not empty.
+    fn files(&self) -> Result<String> {
+        let tests = ["-ignore_readdir_race", "-type", "f", "-size", "+0"];
+        run(Command::new("find").arg(&self.folder).args(tests))
     }
 
     pub(crate) fn fill(&self) -> Result<()> {

@@ -156,6 +156,10 @@ impl Lab {
         fs::write(&file, text)?;
         run(lab.command("init").arg(file))?;
         run(&mut lab.command("up"))?;
+        for member in lab.with_role(Role::Etcd) {
+            let is_marked = || Ok(!run(&mut lab.find_disposable_marks(member))?.is_empty());
+            wait_until("the nodes to declare etcd disposable", is_marked)?;
+        }
         Ok(lab)
     }
 
@@ -235,6 +239,23 @@ impl Lab {
             self.begin_start(&self.machines.iter().filter(is_down).collect::<Vec<_>>(), &[])?;
             sleep(POLL);
         }
+    }
+
+    /// Gives the stopped members of etcd their snapshots. Their supervisors also forget that the data is
+    /// disposable, and so start from those disks, as a company's own etcd would.
+    pub(crate) fn roll_etcd_back(&self) -> Result<()> {
+        for member in self.with_role(Role::Etcd) {
+            member.disk.roll_back()?;
+            run(self.find_disposable_marks(member).arg("-delete"))?;
+        }
+        Ok(())
+    }
+
+    fn find_disposable_marks(&self, member: &Machine) -> Command {
+        let mut command = Command::new("find");
+        command.arg(&member.disk.folder).arg(self.folder.join("hosts").join(&member.name));
+        command.args(["-ignore_readdir_race", "-name", "disposable-*"]);
+        command
     }
 
     /// Cuts the machine off from `others`, or lifts all its cuts if there are none.

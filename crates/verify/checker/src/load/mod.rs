@@ -14,6 +14,7 @@ mod relay;
 mod results;
 mod scene;
 mod service;
+mod tokens;
 mod uploader;
 
 use std::path::{Path, PathBuf};
@@ -101,6 +102,7 @@ pub(crate) async fn run(
     clients.push(querier::ask_much(user("hoarder", 0).await?, scene).boxed_local());
     clients.push(linker::run(user("linker", 0).await?, scene).boxed_local());
     clients.push(looker::run(user("looker", 0).await?, scene).map(Ok).boxed_local());
+    clients.push(tokens::run(administrator.clone(), scene).boxed_local());
     let client = administrator.renamed("shell".into());
     let shell = commands::Shell { client, contrail: &crowd.contrail, client_file, scene };
     clients.push(async move { shell.run().await }.boxed_local());
