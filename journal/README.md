@@ -82,6 +82,7 @@ The problems that they describe are still real.
 - [Fair shares of a node](fair-shares.md)
 - [Safe defaults for sign-on, and the owner of a bucket](safe-sign-on.md)
 - [Sign-on, readers and the audit log](sign-on-and-readers.md), [rechecking sessions](rechecking-sessions.md), and [audit entries that outlive their machine](audit-entries-outlive-their-machine.md)
+- [The store has everything before anybody is told](store-then-reply.md)
 - [A page for answers of any size](web-page.md), and [tables and alerts](tables-and-alerts.md)
 
 ## Operating
