@@ -19,6 +19,8 @@ We chose the second. The code that prefers the larger edition is about 25 lines,
 A node now lists its release in etcd. At its start it reads the list, and exits if a member names none. It waits 20 s first, since a killed node stays listed for 10.
 Nothing can stop an old program that is started later. New nodes refuse its calls, with the same advice.
 
+Seven kinds of key in etcd were written without a checksum, for nodes of 0.1.0. They now have one. Old values still open, and comparisons accept both forms.
+
 ## Clients
 
 The plan was to refuse the clients of 0.1.0 and 0.2.0 outright, and to keep those of 0.3.0 working. **That cannot be done:** none of the three says its version, and a

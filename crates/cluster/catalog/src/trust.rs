@@ -45,7 +45,6 @@ const VOUCHER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const VOUCHERS_PER_LOOK_MAX: i64 = 2;
 /// A random number, which a node changes once for each loss that it sees and cannot confirm.
 const DOUBT_KEY: &str = "/contrail/catalog/doubt";
-/// Nodes of 0.1.0 ask and sign with the same words.
 const UNSIGNED: &str = "asked";
 const SIGNED: &str = "nothing is lost";
 

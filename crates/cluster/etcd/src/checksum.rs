@@ -2,9 +2,8 @@
 //!
 //! etcd does not check its database file, so a bit that flips there is served as the truth.
 //!
-//! The checksum is 40 digits in base three, written as tabs, line feeds and carriage returns. JSON
-//! allows those after a value, so nodes of release 0.1.0 read a checksummed value as they always
-//! did. Compact JSON never contains them, so a value that 0.1.0 wrote is told apart by their absence.
+//! The checksum is 40 digits in base three, written as tabs, line feeds and carriage returns. Compact
+//! JSON never contains those, so a value that an earlier release wrote with no checksum can be told apart.
 //! Half of the digits would have to be destroyed before a checksummed value passed for such a one.
 //!
 //! The first digits are a CRC, which locates one flipped bit, and the rest are a hash, which
@@ -20,17 +19,6 @@ const CRC32C_POLYNOMIAL: u32 = 0x82f6_3b78;
 const SELF_CHECKED_PREFIX: &str = "/contrail/answers/";
 /// Keys that hash in an index of sets, which tells it from an index of text.
 pub const INDEX_CONTEXT: &str = "contrail: the index of an answer that is stored as sets";
-/// Release 0.1.0 compares these values byte for byte, so nothing can be appended while it may run
-/// beside us. None of them says what a query asks or answers.
-const VERBATIM_PREFIXES: [&str; 7] = [
-    "/contrail/catalog/pins/",
-    "/contrail/catalog/watch-marks/",
-    "/contrail/ended-links/",
-    "/contrail/ended/",
-    "/contrail/keys/",
-    "/contrail/links/",
-    "/contrail/store/copies-confirmed",
-];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Integrity {
@@ -44,7 +32,7 @@ pub enum Integrity {
 
 /// The bytes that etcd holds for `value`.
 pub fn append(key: &[u8], mut value: Vec<u8>) -> Vec<u8> {
-    if !is_self_checked(key) && !is_verbatim(key) {
+    if !is_self_checked(key) {
         value.extend(checksum(key, &value));
     }
     value
@@ -61,7 +49,7 @@ pub fn strip(key: &[u8], stored: &[u8]) -> (Vec<u8>, Integrity) {
     }
     let (value, digits) = stored.split_at(stored.len().saturating_sub(DIGIT_COUNT));
     let digit_count = digits.iter().filter(|byte| DIGITS.contains(byte)).count();
-    if is_verbatim(key) || digit_count < DIGIT_COUNT / 2 {
+    if digit_count < DIGIT_COUNT / 2 {
         return (stored.to_vec(), Integrity::Unchecked);
     }
     let expected = checksum(key, value);
@@ -85,10 +73,6 @@ pub fn is_malformed(key: &[u8], stored: &[u8]) -> bool {
 
 fn is_self_checked(key: &[u8]) -> bool {
     key.starts_with(SELF_CHECKED_PREFIX.as_bytes())
-}
-
-fn is_verbatim(key: &[u8]) -> bool {
-    VERBATIM_PREFIXES.iter().any(|prefix| key.starts_with(prefix.as_bytes()))
 }
 
 fn checksum(key: &[u8], value: &[u8]) -> [u8; DIGIT_COUNT] {

@@ -23,7 +23,9 @@ use crate::strangers::trusting;
 
 const NAME: &str = "a-confidential-name";
 /// These answer every user, and the test sees that they say nothing of the recording.
-const OPEN_TO_ALL: [&str; 15] = [
+const OPEN_TO_ALL: [&str; 16] = [
+    // It does nothing to a recording. The catalog's tests show that only a newcomer's owner can dismiss it.
+    "DELETE /v1/newcomers/{claim}",
     "DELETE /v1/session",
     "GET /healthz",
     "GET /metrics",
@@ -293,6 +295,7 @@ async fn an_outsider_is_refused_on_every_route(scene: &Scene) {
             _ => &recording,
         };
         let path = (pattern.replace("{id}", id).replace("{hash}", &recording))
+            .replace("{claim}", &scene.upload)
             .replace("{side}", "input")
             .replace("{number}", "0");
         for method in methods.as_object().unwrap().keys() {

@@ -112,7 +112,7 @@ impl Record {
         (self.format, self.rules) == (GRAPH_FORMAT_VERSION, GRAPH_RULES_VERSION)
     }
 
-    /// During an upgrade, the older nodes leave such a stream alone.
+    /// During a rolling upgrade, nodes of the older build leave such a stream alone.
     pub(super) fn is_of_later_format(&self) -> bool {
         self.format > GRAPH_FORMAT_VERSION
     }

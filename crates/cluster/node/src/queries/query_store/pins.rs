@@ -66,8 +66,7 @@ impl QueryStore {
 
 /// An owed answer may wait for days between its attempts, and its pins then name no user.
 ///
-/// Pins that the query's end might leave behind are listed with the debts, where a reaper finds them. A node of an
-/// earlier release may end a flow, and knows only of some.
+/// Pins that the query's end might leave behind are listed with the debts, where a reaper finds them.
 pub(super) fn pin(id: QueryId, record: &Record) -> Vec<TxnOp> {
     let (is_running, others) = (record.state.needs_coordinator(), besides_its_own(record));
     let mut changes = in_batches(&others, |recording| contrail_catalog::pin(recording, id, ""));
