@@ -78,6 +78,7 @@ The problems that they describe are still real.
 - [From the engine's rows to the client's last byte](answer-delivery.md), [answers that are too large to store](on-demand-answers.md), and [answers as sets](answers-as-sets.md)
 - [Spelling an answer on several threads](spelling-on-threads.md)
 - [Not waiting for a half-dead node](half-dead-nodes.md), [working around a slow machine](slow-machines.md), and [leaving a long query to a busy one](busy-coordinators.md)
+- [A query rests before it is blamed for its coordinators' deaths](resting-before-blame.md)
 - [Who needs to know the members](membership.md)
 - [Fair shares of a node](fair-shares.md)
 - [Safe defaults for sign-on, and the owner of a bucket](safe-sign-on.md)

@@ -1,6 +1,6 @@
-# K28. Harmless queries fail as `crashed` (open)
+# K28. Harmless queries fail as `crashed`
 
-It was a known issue. **No fix was tried,** since we found none that is sound.
+It was a known issue. [A rest before the last two runs](../../resting-before-blame.md) mended it in 0.4.0. What follows is how it stood in 0.3.0, when we had found no sound fix.
 
 **Cause.** If nodes die sooner than a task can end, a query makes no progress while its coordinators die. That is just what a query that kills them looks like.
 

@@ -314,7 +314,7 @@ async fn queries_change_hands_while_nobody_watches() {
 
     a_query_whose_stream_has_ended_cannot_be_cancelled(&site, &gate, &recording).await;
     a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(&site, &gate).await;
-    a_query_that_only_ever_loses_coordinators_fails(&site, &gate, &recording, &large).await;
+    a_query_that_kills_every_coordinator_that_runs_it_fails(&site, &gate, &recording, &large).await;
 }
 
 async fn a_query_whose_stream_has_ended_cannot_be_cancelled(
@@ -356,7 +356,8 @@ async fn a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(
     }
 }
 
-async fn a_query_that_only_ever_loses_coordinators_fails(
+/// The test plays the query's part: it kills a coordinator whenever the query runs there, and at no other time.
+async fn a_query_that_kills_every_coordinator_that_runs_it_fails(
     site: &Site,
     gate: &StoreGate,
     recording: &str,
@@ -367,16 +368,47 @@ async fn a_query_that_only_ever_loses_coordinators_fails(
     let mut status = site.through(0).submit(recording, query).await.unwrap();
     while status.state == QueryState::Running {
         assert!(status.attempts < 20, "it was never given up");
+        eventually("its coordinator runs it", async || is_being_run(site, &status.id).await).await;
         restart(site, &status.coordinator).await;
         status = replaced(&site.client, &status).await;
     }
     gate.release();
-    assert_eq!(status.error.unwrap().code, ErrorCode::Crashed);
+    let error = status.error.unwrap();
+    assert_eq!(error.code, ErrorCode::Crashed);
+    assert!(error.to_string().contains(": 6 coordinators died"), "{error}");
     let output = site.run(&format!("results {}", status.id), "").await;
     assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
 
     let id = site.client.submit(recording, query).await.unwrap().id;
     assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
+}
+
+/// Work that shows in the status counts as well, whatever the coordinator has written in the record.
+async fn is_being_run(site: &Site, id: &str) -> bool {
+    let progress = site.client.status(id).await.unwrap().progress;
+    let record = site.etcd_get(&format!("/contrail/queries/{id}")).await.unwrap();
+    let record: serde_json::Value = serde_json::from_str(&record).unwrap();
+    record["failures"]["is_resting"] != true
+        || progress.is_some_and(|progress| progress.epochs > 0 || progress.answer_bytes.0 > 0)
+}
+
+/// Each coordinator is killed as soon as it has the query, whether it runs the query or not.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_harmless_query_outlasts_any_number_of_coordinators_that_die_at_once() {
+    let (site, gate) = Site::with_gate(3).await;
+    let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
+    ended(&site.client, &site.through(0).submit(&recording, &query).await.unwrap().id).await;
+    gate.hold("answers");
+    let mut status = site.through(0).submit(&recording, &query).await.unwrap();
+    for _ in 0..12 {
+        restart(&site, &status.coordinator).await;
+        status = replaced(&site.client, &status).await;
+        assert_eq!(status.state, QueryState::Running, "{:?}", status.error);
+    }
+    gate.release();
+    // This reader waits through the last coordinator's rest.
+    assert_answer(&site.client, &status.id, &expected).await;
+    assert_eq!(ended(&site.client, &status.id).await.state, QueryState::Done);
 }
 
 /// The query cannot end while its answer is held back.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use contrail_answers::{Answer, Beginning, INLINE_BYTES_MAX, PartStore, Writer};
 use contrail_api::{AnswerSummary, ApiError, ErrorCode};
 use contrail_engine::{PlanStatus, QueryId, Run};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
@@ -49,7 +49,7 @@ const LINGER_FOR: Duration = Duration::from_secs(10);
 #[expect(clippy::large_enum_variant, reason = "there is one for each job")]
 pub(super) enum Start {
     Admitted(Run),
-    /// With the node's one slot for a suspect, if the job is one.
+    /// With the node's one slot for a suspect, if the job is one and does not rest first.
     Resumed(Option<OwnedSemaphorePermit>),
 }
 
@@ -274,6 +274,7 @@ impl Coordinator {
         let Ownership { id, record, .. } = &self.ownership;
         let panicked =
             || Stop::Failed(ApiError::new(ErrorCode::Crashed, "its coordinator panicked"));
+        let work = self.rest_if_due().and_then(|()| work);
         Err(tokio::select! {
             outcome = AssertUnwindSafe(work).catch_unwind() => return outcome.map_err(|_| panicked())?,
             error = self.revocation() => Stop::Failed(error),
@@ -283,6 +284,27 @@ impl Coordinator {
             () = self.attempt.abandoned() => Stop::LetGo,
             () = self.queries.parts.leave.cancelled() => Stop::LetGo,
         })
+    }
+
+    /// Returns only once etcd knows that the rest is over, so that every death which the job may cause is counted.
+    async fn rest_if_due(&self) -> Result<(), Stop> {
+        let (queries, mut failures) = (&self.queries, self.record().failures);
+        if !failures.is_resting {
+            return Ok(());
+        }
+        tracing::warn!(
+            "its coordinators keep dying, so it runs only if this node stays up for a while"
+        );
+        queries.rest(&failures).await?;
+        let slot = queries.suspect_slot.clone().acquire_owned().await;
+        *self.suspect_slot.lock().unwrap() = Some(slot.expect("the slot is never closed"));
+        failures.is_resting = false;
+        while queries.query_store.save_failures(&self.ownership, failures.clone()).await != Ok(true)
+        {
+            sleep(WRITE_RETRY_PAUSE).await;
+        }
+        self.record.lock().unwrap().failures = failures;
+        Ok(())
     }
 
     async fn handle(&self, stop: Stop) {

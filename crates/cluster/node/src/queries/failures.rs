@@ -3,8 +3,12 @@
 //! Nobody can tell whether a dead coordinator was killed by its query. But a query that does kill
 //! stops at the same place each time, and one that is unlucky keeps advancing. So each attempt saves
 //! a *mark* of how far the query has ever come, and failures are forgiven only well past that.
+//!
+//! A query also stands still if nodes die, for other reasons, sooner than its tasks can end. So its last
+//! two coordinators first [rest](super::rest), and a death during a rest is not counted.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use contrail_api::Progress;
 use contrail_peers::PeerId;
@@ -17,6 +21,8 @@ pub(super) const DEATHS_TO_QUARANTINE: usize = 2;
 /// From this many deaths on, a query gets a coordinator that has no other suspect, so that a
 /// guilty one cannot take an innocent one down with it to the end.
 pub(super) const DEATHS_TO_SUSPECT: usize = 3;
+/// From this many deaths on, each coordinator rests before it runs the query.
+pub(super) const DEATHS_TO_REST: usize = 4;
 pub(super) const DEATHS_TO_FAIL: usize = 6;
 const LOST_COORDINATORS_MAX: usize = 4 * DEATHS_TO_FAIL;
 /// The mark moves in steps of at least one part in this many, which spares etcd.
@@ -30,7 +36,10 @@ const CHECKS_TO_SURVIVE: usize = 2;
 pub(super) struct FailureHistory {
     /// The last coordinator, unless it let go in good order.
     holder: Option<PeerId>,
-    /// Earlier ones that did not.
+    /// The holder has not begun to run the query, which therefore cannot be the cause of its death.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_resting: bool,
+    /// Earlier coordinators that ran the query, and did not let go in good order.
     lost: Vec<PeerId>,
     /// Attempts that ended in a way that the next may not, as when the store is out of reach.
     transient_failures: u32,
@@ -116,11 +125,22 @@ impl FailureHistory {
     }
 
     pub(super) fn pass_to(&mut self, successor: PeerId) {
-        if let Some(node) = self.holder.replace(successor) {
+        let was_resting = std::mem::take(&mut self.is_resting);
+        if let Some(node) = self.holder.replace(successor).filter(|_| !was_resting) {
             self.lost.retain(|&earlier| earlier != node);
             self.lost.insert(0, node);
             self.lost.truncate(LOST_COORDINATORS_MAX);
         }
+    }
+}
+
+/// How long a coordinator must live without running a query that has seen so many `deaths`. The rest before
+/// the last chance is long enough for a watchdog to end a node that was stalling when the rest began.
+pub(super) fn rest_after(deaths: usize, stall_timeout: Duration) -> Duration {
+    match deaths {
+        ..DEATHS_TO_REST => Duration::ZERO,
+        DEATHS_TO_REST => stall_timeout / 2,
+        _ => stall_timeout * 2,
     }
 }
 
@@ -250,12 +270,45 @@ mod tests {
         assert!(failures.move_mark(&RecentAdvances([further; CHECKS_TO_SURVIVE + 1].into())));
     }
 
-    /// Its nodes are killed from outside, one at a time, each before a task has ended.
+    /// Passes a query that never advances through coordinators that something else kills after these
+    /// numbers of seconds. Returns how many of them ran it, and whether it was given up.
+    fn fate(lifetimes: impl IntoIterator<Item = u64>) -> (usize, bool) {
+        let (mut failures, mut runs) = (FailureHistory::default(), 0);
+        for (node, lifetime) in (1..).zip(lifetimes) {
+            failures.pass_to(PeerId(node));
+            let deaths = failures.deaths(|_| false);
+            if deaths >= DEATHS_TO_FAIL {
+                return (runs, true);
+            }
+            let rest = rest_after(deaths, Duration::from_secs(20));
+            failures.is_resting = Duration::from_secs(lifetime) < rest;
+            runs += usize::from(!failures.is_resting);
+        }
+        (runs, false)
+    }
+
     #[test]
     fn a_harmless_query_is_not_blamed_for_nodes_that_die_sooner_than_its_tasks_end() {
-        contrail_testkit::open_bug("K28", "given up", || {
-            assert!(counts(|_| 0).iter().all(|&deaths| deaths < DEATHS_TO_FAIL), "it is given up");
+        assert_eq!(fate([1; 100]), (4, false));
+        assert_eq!(fate([30; 100]), (5, false));
+    }
+
+    /// The early deaths may be the work of another guilty query.
+    #[test]
+    fn deaths_during_rests_let_a_guilty_query_stop_no_more_nodes() {
+        let until_it_is_run = u64::MAX;
+        assert_eq!(fate([until_it_is_run; 100]), (6, true));
+        assert_eq!(fate([until_it_is_run; 4].into_iter().chain([1, 1, 60].repeat(30))), (6, true));
+    }
+
+    #[test]
+    fn a_holder_that_an_earlier_release_stored_was_running_the_query() {
+        let stored = serde_json::json!({
+            "holder": PeerId(1), "lost": [], "transient_failures": 0, "furthest": Advance::default(),
         });
+        let mut failures: FailureHistory = serde_json::from_value(stored).unwrap();
+        failures.pass_to(PeerId(2));
+        assert_eq!(failures.lost(), [PeerId(1)]);
     }
 
     #[test]

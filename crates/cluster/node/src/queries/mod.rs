@@ -42,6 +42,7 @@ mod reaper;
 mod record;
 mod record_format;
 mod relay;
+mod rest;
 mod results;
 mod saves;
 mod setbacks;

@@ -9,7 +9,7 @@ use contrail_peers::PeerId;
 use tokio::time::{sleep, timeout};
 
 use super::coordinator::Start;
-use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT};
+use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_REST, DEATHS_TO_SUSPECT};
 use super::leases::LEASE_LIFE;
 use super::query_store::{Ownership, QuerySnapshot};
 use super::setbacks::PAUSE_MIN;
@@ -55,11 +55,7 @@ impl Queries {
         }
         self.parts.health.give_way().await;
         self.check_quarantine(id, &record).await?;
-        let departed = match record.failures.lost() {
-            few if few.len() < DEATHS_TO_SUSPECT => Vec::new(),
-            lost => roster.departed(lost).await.map_err(unavailable)?,
-        };
-        let deaths = record.failures.deaths(|node| !departed.contains(&node));
+        let deaths = self.count_deaths(&record.failures).await?;
         // A query whose answer is owed has been computed to its end, with no harm to its coordinator.
         if deaths >= DEATHS_TO_FAIL && !record.state.is_owed() {
             return self.give_up(&snapshot, deaths).await;
@@ -68,6 +64,9 @@ impl Queries {
             .then(|| self.suspect_slot.clone().try_acquire_owned())
             .transpose()
             .map_err(|_| unavailable("the query is waiting for a coordinator of its own"))?;
+        record.failures.is_resting = deaths >= DEATHS_TO_REST && !record.state.is_owed();
+        // It takes the slot after its rest, so that many queries can rest on one node at once.
+        let slot = slot.filter(|_| !record.failures.is_resting);
         let under_way = self.takeovers_under_way.clone();
         if Arc::strong_count(&under_way) - 1 + self.coordinated() > COORDINATED_MAX {
             return Err(unavailable("this node cannot coordinate another query now"));
