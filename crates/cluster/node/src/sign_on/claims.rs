@@ -43,8 +43,8 @@ pub(super) fn identify(settings: &SignOnSettings, claims: &Value) -> Result<Iden
         claims[claim].as_str().map(str::to_owned).ok_or_else(missing)
     };
     let user = text(&settings.user_claim)?;
-    let is_verified = claims[EMAIL_VERIFIED].as_bool().unwrap_or(settings.trust_unverified_email);
-    if settings.user_claim == EMAIL && !is_verified {
+    let address = verified_address(settings, claims, None);
+    if settings.user_claim == EMAIL && address.is_none() {
         let reason = format!("the provider does not say that it has verified the address {user}");
         return Err(Problem::Refused(reason));
     }
@@ -52,21 +52,51 @@ pub(super) fn identify(settings: &SignOnSettings, claims: &Value) -> Result<Iden
         return Err(Problem::Refused(format!("the name {user} is reserved for a service")));
     }
     if !settings.allowed_domains.is_empty() {
-        let address = text(EMAIL)?;
-        let is_at = |allowed: &String| {
-            address.rsplit_once('@').is_some_and(|(_, domain)| domain.eq_ignore_ascii_case(allowed))
-        };
-        if !is_verified || !settings.allowed_domains.iter().any(is_at) {
-            let reason = format!("{user} has no verified address at one of the allowed domains");
-            return Err(Problem::Refused(reason));
-        }
+        text(EMAIL)?;
     }
+    check_domain(settings, &user, address.as_deref())?;
     let account = Account {
         issuer: settings.issuer.clone(),
         claim: Some(settings.subject_claim.clone()).filter(|claim| claim != "sub"),
         id: text(&settings.subject_claim)?,
     };
     Ok(Identity { membership: membership(settings, &user, claims)?, user, account })
+}
+
+/// The user's address, if the provider has verified it. `earlier` is the address that the provider
+/// verified before, which stands unless these claims contradict it.
+pub(super) fn verified_address(
+    settings: &SignOnSettings,
+    claims: &Value,
+    earlier: Option<&str>,
+) -> Option<String> {
+    let address = claims[EMAIL].as_str().or(earlier)?;
+    let by_default = settings.trust_unverified_email || Some(address) == earlier;
+    claims[EMAIL_VERIFIED].as_bool().unwrap_or(by_default).then(|| address.into())
+}
+
+pub(super) fn check_domain(
+    settings: &SignOnSettings,
+    user: &str,
+    verified_address: Option<&str>,
+) -> Result<(), Problem> {
+    let domain = verified_address.and_then(|address| Some(address.rsplit_once('@')?.1));
+    let is_at = |allowed: &String| domain.is_some_and(|it| it.eq_ignore_ascii_case(allowed));
+    if settings.allowed_domains.is_empty() || settings.allowed_domains.iter().any(is_at) {
+        return Ok(());
+    }
+    Err(Problem::Refused(format!("{user} has no verified address at one of the allowed domains")))
+}
+
+pub(super) fn check_group(
+    settings: &SignOnSettings,
+    user: &str,
+    groups: &[String],
+) -> Result<(), Problem> {
+    match settings.required_group.as_ref().filter(|required| !groups.contains(required)) {
+        Some(required) => Err(Problem::Refused(format!("{user} is not in the group {required}"))),
+        None => Ok(()),
+    }
 }
 
 /// Whether an account at the provider could have this name. Any other name is a service's.
@@ -93,9 +123,7 @@ pub(super) fn membership(
     }
     let mut groups = Vec::from_iter(groups.iter().flat_map(Value::as_str).map(str::to_owned));
     groups.sort();
-    if let Some(required) = settings.required_group.as_ref().filter(|it| !groups.contains(it)) {
-        return Err(Problem::Refused(format!("{user} is not in the group {required}")));
-    }
+    check_group(settings, user, &groups)?;
     let administrator = settings.administrator_group.iter().any(|it| groups.contains(it));
     Ok(Membership { groups, administrator })
 }

@@ -66,6 +66,9 @@ pub(super) struct Grant {
     /// Only the first ID token has the groups, so a later one that lists none says nothing.
     #[serde(default)]
     do_refreshes_omit_groups: bool,
+    /// The address that the provider last said it has verified. Not every recheck repeats it.
+    #[serde(default)]
+    verified_address: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -194,6 +197,7 @@ impl Provider {
     pub(super) async fn recheck(
         &self,
         user: &str,
+        earlier_groups: &[String],
         grant: &mut Grant,
     ) -> Result<Option<Membership>, Problem> {
         let exchange = self.exchange(grant.flow, &self.for_rechecks).await?;
@@ -201,12 +205,20 @@ impl Provider {
             return Err(Problem::Refused("the cluster's sign-on has been changed".into()));
         }
         let (claims, has_id_token) = self.current_claims(&exchange, grant).await?;
+        // The address, or the settings that admitted the user, may have changed since the sign-on.
+        let earlier = grant.verified_address.as_deref();
+        grant.verified_address = claims::verified_address(&self.settings, &claims, earlier);
+        claims::check_domain(&self.settings, user, grant.verified_address.as_deref())?;
         // Some providers tell the groups only in ID tokens.
         grant.has_user_info_told_groups |= !has_id_token && self.lists_groups(&claims);
         grant.do_refreshes_omit_groups &= !self.lists_groups(&claims);
         let knows_groups =
             (has_id_token && !grant.do_refreshes_omit_groups) || grant.has_user_info_told_groups;
-        knows_groups.then(|| claims::membership(&self.settings, user, &claims)).transpose()
+        if knows_groups {
+            claims::membership(&self.settings, user, &claims).map(Some)
+        } else {
+            claims::check_group(&self.settings, user, earlier_groups).map(|()| None)
+        }
     }
 
     /// Also says whether they came with an ID token.
@@ -300,6 +312,7 @@ impl Provider {
             credential,
             has_user_info_told_groups,
             do_refreshes_omit_groups: false,
+            verified_address: claims::verified_address(&self.settings, &claims, None),
         });
         // Later, a provider that never repeats the groups would look like one that has taken the last away.
         if self.lists_groups(&claims)

@@ -290,7 +290,7 @@ impl Sessions {
             return self.end(token, "etcd has nothing with which to ask the provider").await;
         };
         let asked_at = unix_milliseconds();
-        let answer = self.provider.recheck(&token.user, &mut grant);
+        let answer = self.provider.recheck(&token.user, &token.groups, &mut grant);
         let answer = tokio::time::timeout(RECHECK_TIMEOUT, answer).await;
         let sealed_grant = seal(&grant, secret);
         let outcome = match answer.unwrap_or(Err(Problem::NoAnswer)) {

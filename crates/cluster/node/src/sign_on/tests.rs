@@ -107,6 +107,36 @@ async fn a_session_follows_its_users_groups() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_session_ends_once_its_users_address_is_at_no_allowed_domain() {
+    let company = Company::start().await;
+    let node = company.node(json!({"allowed_domains": ["example.com"]}));
+    let secret = company.session(&node, json!({})).await;
+    let after_change = async |claims: Value| {
+        company.provider.state().claims = claims;
+        until_a_recheck_is_due().await;
+        node.check(&secret).await
+    };
+    after_change(json!({"email_verified": null})).await.unwrap();
+    after_change(json!({"email": null, "email_verified": null})).await.unwrap();
+    let refusal = after_change(json!({"email": "ann@example.org"})).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Unauthenticated);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_ends_once_the_settings_no_longer_admit_its_user() {
+    let company = Company::start().await;
+    // With no refresh token, a recheck cannot tell "no groups" from "groups not told".
+    company.provider.state().gives_refresh_tokens = false;
+    let open_to_all = company.node(json!({"allow_anybody": true}));
+    for rule in [json!({"allowed_domains": ["example.org"]}), json!({"required_group": "staff"})] {
+        let secret = company.session(&open_to_all, json!({})).await;
+        until_a_recheck_is_due().await;
+        let outcome = company.node(rule.clone()).check(&secret).await;
+        assert_eq!(outcome.err().map(|it| it.code), Some(ErrorCode::Unauthenticated), "{rule}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn user_info_that_stops_listing_groups_takes_the_last_group_away() {
     let company = Company::start().await;
     company.provider.state().gives_refresh_tokens = false;
