@@ -374,10 +374,10 @@ impl Bridge {
 
     fn start(&mut self, version: Version) {
         self.inbox.version = version;
-        if (Version::Two..Version::Four).contains(&version) && !self.surroundings.files.is_empty() {
+        if (Version::Two..Version::Four).contains(&version) {
             self.warn_once(
-                "the guest was built with an older kit, so it can delete, rename or truncate its \
-                 files in vain. Rebuild it with this release's guests/kit/cc"
+                "the guest was built with an older kit, so it can make, delete, rename or truncate \
+                 files and take that for saved. Rebuild it with this release's guests/kit/cc"
                     .into(),
             );
         }

@@ -5,22 +5,27 @@
 #include "files.h"
 #include "memory.h"
 
-/* A bit for each page that is shared or was mapped from a file, which MADV_DONTNEED must not clear.
- */
-static uint8_t kept_pages[MEMORY_END / PAGE_BYTES / 8];
-static bool has_kept_pages;
+struct page_set {
+    bool was_used;
+    uint8_t bits[MEMORY_END / PAGE_BYTES / 8];
+};
 
-static bool is_kept_page(const char *address) {
+/* Pages that are shared or were mapped from a file, which MADV_DONTNEED must not clear. */
+static struct page_set kept_pages;
+/* Pages of a file's shared mapping. A write to one would never reach the file. */
+static struct page_set shared_file_pages;
+
+static bool has_page(const struct page_set *set, const char *address) {
     size_t page = (uintptr_t)address / PAGE_BYTES;
-    return kept_pages[page / 8] >> page % 8 & 1;
+    return page / 8 < sizeof set->bits && set->bits[page / 8] >> page % 8 & 1;
 }
 
-static void set_kept_pages(const char *pages, size_t size, bool is_kept) {
-    has_kept_pages |= is_kept;
-    if (!has_kept_pages) return;
+static void set_pages(struct page_set *set, const char *pages, size_t size, bool is_member) {
+    set->was_used |= is_member;
+    if (!set->was_used) return;
     for (size_t offset = 0; offset < size; offset += PAGE_BYTES) {
         size_t page = (uintptr_t)(pages + offset) / PAGE_BYTES;
-        if (is_kept_page(pages + offset) != is_kept) kept_pages[page / 8] ^= 1 << page % 8;
+        if (has_page(set, pages + offset) != is_member) set->bits[page / 8] ^= 1 << page % 8;
     }
 }
 
@@ -44,7 +49,9 @@ SYSCALL(mmap2, char *pages, size_t length, int protection, int flags, int fd, ui
     }
     if (flags & MAP_FIXED_NOREPLACE && !pages_are_free(pages, size)) return -EEXIST;
     if (is_fixed ? !pages_claim(pages, size) : !(pages = pages_allocate(size))) return -ENOMEM;
-    set_kept_pages(pages, size, is_file || flags & MAP_SHARED);
+    set_pages(&kept_pages, pages, size, is_file || flags & MAP_SHARED);
+    set_pages(&shared_file_pages, pages, size,
+              is_file && node->kind == NODE_REGULAR && flags & MAP_SHARED);
     if (is_file) node_read(node, pages, size, (int64_t)first_page * PAGE_BYTES);
     return (long)pages;
 }
@@ -69,8 +76,17 @@ SYSCALL(mremap, char *pages, size_t old_length, size_t new_length, int flags) {
         memcpy(moved, pages, old_size);
         pages_free(pages, old_size);
     }
-    set_kept_pages(moved, new_size, is_kept_page(pages));
+    set_pages(&kept_pages, moved, new_size, has_page(&kept_pages, pages));
+    set_pages(&shared_file_pages, moved, new_size, has_page(&shared_file_pages, pages));
     return (long)moved;
+}
+
+SYSCALL(mprotect, char *pages, size_t length, int protection) {
+    if (!(protection & PROT_WRITE) || !shared_file_pages.was_used) return 0;
+    for (char *page = pages; page < pages + length; page += PAGE_BYTES)
+        if (has_page(&shared_file_pages, page))
+            return unsupported("mmap of a file, shared and writable", EACCES);
+    return 0;
 }
 
 SYSCALL(madvise, char *pages, size_t length, int advice) {
@@ -78,7 +94,7 @@ SYSCALL(madvise, char *pages, size_t length, int advice) {
     if (advice == MADV_REMOVE) return unsupported("MADV_REMOVE", EOPNOTSUPP);
     if (advice != MADV_DONTNEED) return 0;
     for (char *page = pages; page < pages + length; page += PAGE_BYTES)
-        if (!is_kept_page(page)) memset(page, 0, PAGE_BYTES);
+        if (!has_page(&kept_pages, page)) memset(page, 0, PAGE_BYTES);
     return 0;
 }
 

@@ -86,6 +86,8 @@ static long open_node(struct node *node, int flags) {
 
 SYSCALL(openat, int base, const char *path, int flags, unsigned permissions) {
     struct location location;
+    /* Linux ignores the other flags, and lets nothing be written through such a descriptor. */
+    if (flags & O_PATH) flags &= O_CLOEXEC | O_DIRECTORY;
     if ((flags & O_TMPFILE) == O_TMPFILE) return unsupported("open with O_TMPFILE", EOPNOTSUPP);
     TRY((flags & O_CREAT ? tree_locate_for_creation : tree_locate)(base, path, &location));
     struct node *node = location.node;

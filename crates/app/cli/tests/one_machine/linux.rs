@@ -102,6 +102,14 @@ fn a_guest_of_an_older_kit_is_stopped_before_it_confirms_a_write_that_is_lost() 
         }"#;
     folder.write("guest.c", source);
     folder.ok(&format!("{ROOT}/guests/kit/build -o guest.elf guest.c"));
+    // It can rename a file out of /tmp unseen, though it is given no file.
+    let recorder = Recorder::start_with(&folder, &["--out", "warned"]);
+    let mut client = recorder.connect();
+    client.ask("/tmp/draft");
+    writeln!(client.socket, "/var/lost").unwrap();
+    let (_, told) = recorder.await_exit();
+    assert!(told.contains("take that for saved"), "{told}");
+
     let given = folder.path("guest.c").display().to_string();
     for (name, lost) in [("first", "/var/logs"), ("second", &given)] {
         let options = ["--out", name, "--file", "guest.c", "--scratch", "/var/log"];

@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -43,6 +44,14 @@ static void check_read_only_paths(void) {
     FAILS(pwrite(orders, "new", 3, 0), EBADF);
     assert(ftruncate(orders, 0) < 0 && fallocate(orders, 0, 0, 9) < 0);
     FAILS(mmap(NULL, 4, PROT_WRITE, MAP_SHARED, orders, 0), EACCES);
+    void *shared = mmap(NULL, 4, PROT_READ, MAP_SHARED, orders, 0);
+    FAILS(mprotect(shared, 4, PROT_READ | PROT_WRITE), EACCES);
+    assert(mmap(shared, 4, PROT_READ, MAP_PRIVATE | MAP_FIXED, orders, 0) == shared);
+    assert(mprotect(shared, 4, PROT_READ | PROT_WRITE) == 0);
+    int only_a_path = open("given/orders", O_PATH);
+    assert(only_a_path >= 0 && ftruncate(only_a_path, 0) < 0);
+    FAILS(write(only_a_path, "new", 3), EBADF);
+    FAILS(sendfile(orders, orders, NULL, 1), EBADF);
     char text[9] = "";
     assert(read(orders, text, 8) == 4 && strcmp(text, "old\n") == 0);
     FAILS(access("/no", F_OK), ENOENT);
