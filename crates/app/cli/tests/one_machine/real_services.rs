@@ -50,7 +50,11 @@ fn redis_serves_its_benchmark_and_a_sum_is_traced_to_its_terms() {
     // Redis cannot keep its promise to save, so it must not make it.
     let options = ["--out", "refused", "--file", "redis.conf", "--", "redis.conf"];
     let recorder = Recorder::start_with(&folder, &options);
-    assert_eq!(recorder.connect().ask("save").trim_end(), "-ERR");
+    for _ in 0..8 {
+        assert_eq!(recorder.connect().ask("save").trim_end(), "-ERR");
+    }
+    // The failures must leave its heap sound.
+    assert_eq!(recorder.connect().ask("set stock 1").trim_end(), "+OK");
     recorder.stop();
 
     let began = Instant::now();
