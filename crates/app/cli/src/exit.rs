@@ -27,6 +27,10 @@ struct WithStatus {
 }
 
 impl Status {
+    pub(crate) fn of(error: &anyhow::Error) -> Status {
+        error.chain().find_map(status).unwrap_or(Status::Failure)
+    }
+
     /// Makes `error` end the program with this status, whatever context is added to it later.
     pub(crate) fn because(self, error: impl Into<anyhow::Error>) -> anyhow::Error {
         WithStatus { status: self, error: error.into() }.into()
@@ -43,7 +47,7 @@ pub(crate) fn report(outcome: anyhow::Result<()>) -> ExitCode {
     if !error.is::<ClosedPipe>() {
         say!("error: {}", output::escaped(&message(&error)));
     }
-    ExitCode::from(error.chain().find_map(status).unwrap_or(Status::Failure) as u8)
+    ExitCode::from(Status::of(&error) as u8)
 }
 
 /// The status that `cause` was given, or that a cluster's error code stands for.

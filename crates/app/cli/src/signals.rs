@@ -7,6 +7,8 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    thread,
+    time::Duration,
 };
 
 use rustix::process::Signal;
@@ -15,6 +17,10 @@ use tokio::{
     sync::watch,
 };
 use tokio_util::sync::CancellationToken;
+
+use crate::exit::Status;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Those that people, terminals and service managers send, and that would end the process.
 const ENDING_SIGNALS: [Signal; 9] = [
@@ -81,6 +87,19 @@ impl Signals {
 
     pub(crate) fn watch_pipe<R>(&self, pipe: R) -> WatchedPipe<R> {
         WatchedPipe { pipe, end_run: self.end_run.clone(), has_arrived: self.has_arrived.clone() }
+    }
+
+    /// Ends the process with `status` if it outlasts an ending signal by `patience`. Call this only
+    /// once the run is safe. It uses a thread, since the runtime may be gone or blocked by then.
+    pub(crate) fn exit_if_held_up(&self, patience: Duration, status: Status) {
+        let (has_arrived, exit_soon) = (self.has_arrived.clone(), self.exit_soon.clone());
+        thread::spawn(move || {
+            while !has_arrived.load(Ordering::SeqCst) && !exit_soon.is_cancelled() {
+                thread::sleep(CHECK_INTERVAL);
+            }
+            thread::sleep(patience);
+            std::process::exit(status as i32);
+        });
     }
 
     /// Waits for a Ctrl-C that has not been pressed yet.

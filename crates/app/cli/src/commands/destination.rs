@@ -23,6 +23,7 @@ use object_store::ObjectStore;
 use super::info;
 use crate::{
     cluster::{self, Cluster},
+    exit::Status,
     output,
     preparation::{Preparation, Preparations},
     progress::{self, say_later},
@@ -33,7 +34,7 @@ use crate::{
     values,
 };
 
-/// How long a recorder that was told to exit waits for a standard error that blocks.
+/// How long a recorder that was told to exit waits for an output that blocks.
 const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
@@ -104,27 +105,29 @@ impl Destination {
         signals: &Signals,
     ) -> anyhow::Result<()> {
         let is_service = traffic.real_time().is_some();
-        let (recording, name) = if let Some(path) = &self.out {
-            let recording = run.record_into_folder(path, traffic).await;
-            finish_saying(signals).await;
-            let recording = recording?;
-            self.describe(&recording).await?;
-            let folder = last_part(path).display().to_string();
-            (recording, folder)
-        } else {
-            let recording = self.record_through_spool(run, traffic, &spools.path()?, signals).await;
-            finish_saying(signals).await;
-            let recording = recording?;
-            let id = recording.id();
-            if self.json {
-                let store = self.cluster.client()?.recording_store(id);
-                self.describe(&Recording::open(store).await?).await?;
+        let saved = async {
+            let recording = match &self.out {
+                Some(path) => run.record_into_folder(path, traffic).await?,
+                None => self.record_through_spool(run, traffic, &spools.path()?, signals).await?,
+            };
+            let description = if self.json && self.out.is_none() {
+                let store = self.cluster.client()?.recording_store(recording.id());
+                self.description(&Recording::open(store).await?).await?
             } else {
-                output::line(id)?;
-            }
-            (recording, id.to_string())
+                self.description(&recording).await?
+            };
+            anyhow::Ok((recording, description))
         };
+        let saved = saved.await;
+        finish_saying(signals).await;
+        // All that is left is to print, which a stalled terminal or pipe could hold up for ever.
+        let status = saved.as_ref().err().map_or(Status::Failure, Status::of);
+        signals.exit_if_held_up(LAST_WORDS_PATIENCE, status);
+        let (recording, description) = saved?;
+        output::line(description)?;
         if is_service && crash_of(&recording).is_some() {
+            let folder = self.out.as_deref().map(|path| last_part(path).display().to_string());
+            let name = folder.unwrap_or_else(|| recording.id().to_string());
             bail!("the guest crashed. Its run is saved, and `contrail info {name}` shows where");
         }
         Ok(())
@@ -216,11 +219,15 @@ impl Destination {
     }
 
     async fn describe(&self, recording: &Recording) -> anyhow::Result<()> {
-        match (self.json, &self.out) {
-            (true, _) => output::json(&info::Description::of(recording).await?),
-            (false, Some(_)) => output::line(info::text(recording).await?),
-            (false, None) => output::line(recording.id()),
-        }
+        output::line(self.description(recording).await?)
+    }
+
+    async fn description(&self, recording: &Recording) -> anyhow::Result<String> {
+        Ok(match (self.json, &self.out) {
+            (true, _) => serde_json::to_string_pretty(&info::Description::of(recording).await?)?,
+            (false, Some(_)) => info::text(recording).await?,
+            (false, None) => recording.id().to_string(),
+        })
     }
 }
 
@@ -391,7 +398,10 @@ fn announce(notice: Notice<'_>) {
 
 async fn finish_saying(signals: &Signals) {
     let out_of_time = async {
-        signals.exit_soon.cancelled().await;
+        tokio::select! {
+            () = signals.exit_soon.cancelled() => {}
+            () = signals.end_run.cancelled() => {}
+        }
         tokio::time::sleep(LAST_WORDS_PATIENCE).await;
     };
     tokio::select! {

@@ -317,6 +317,28 @@ assert recorder.wait() == 0
 }
 
 #[test]
+fn a_recorder_stops_though_its_own_messages_go_to_the_stalled_terminal_too() {
+    let Program { folder } = Program::build(r#"static void run(void) { for (;;) say("more"); }"#);
+    let script = r#"
+import os, pty, select, signal, subprocess, sys, time
+reader, terminal = pty.openpty()
+command = f"record guest.elf --listen 127.0.0.1:0 --stdio --out {sys.argv[1]} -- 1"
+recorder = subprocess.Popen([os.environ["PROGRAM"], *command.split()], stdout=terminal, stderr=terminal)
+try:
+    while recorder.poll() is None and select.select([], [terminal], [], 1)[1]:
+        time.sleep(0.1)
+    recorder.send_signal(signal.Signals[sys.argv[1]])
+    assert recorder.wait(90) == 1, "it cannot have printed its summary"
+finally:
+    recorder.kill()
+"#;
+    folder.write("stall.py", script);
+    for signal in ["SIGTERM", "SIGINT"] {
+        folder.ok(&format!("python3 stall.py {signal} && contrail replay {signal}"));
+    }
+}
+
+#[test]
 fn a_reply_that_a_killed_recorder_still_held_ends_in_a_reset() {
     // Only a program that goes round the kit's kernel can send more than the socket has room for.
     let source = r#"void contrail_send(const void *, unsigned, unsigned);
