@@ -100,6 +100,9 @@ def test_settings_with_no_usable_token_are_refused_at_once(tmp_path: Path, token
 def test_an_authority_may_be_indented_and_a_path_in_its_place_is_named() -> None:
     some_authority = httpx.create_ssl_context().get_ca_certs(binary_form=True)[0]
     indented = textwrap.indent(ssl.DER_cert_to_PEM_cert(some_authority), "    ")
-    contrail.Client(["https://localhost"], "token", indented)
-    with pytest.raises(ValueError, match="`ca_certificate` must hold"):
-        contrail.Client(["https://localhost"], "token", "/etc/contrail/ca.pem")
+    spaced, commented = indented.replace("\n", "\n\n"), "# Für alle\n" + indented
+    for text in [indented, spaced, commented, "\ufeff" + indented]:
+        contrail.Client(["https://localhost"], "token", text)
+    for text in ["/etc/contrail/ca.pem", ""]:
+        with pytest.raises(ValueError, match="`ca_certificate` must hold"):
+            contrail.Client(["https://localhost"], "token", text)

@@ -283,11 +283,16 @@ def _error_of(reply: httpx.Response) -> ContrailError:
 
 
 def _trusting(ca_certificate: str | None) -> ssl.SSLContext:
-    """The PEM text may be indented, as people write it in a TOML file."""
-    pem = "\n".join(line.strip() for line in (ca_certificate or "").strip().splitlines())
+    """The PEM text may be indented and spaced, as people paste it into a TOML file."""
+    if ca_certificate is None:
+        return ssl.create_default_context()
+    # Only comments and marks around a certificate can be other than ASCII, and OpenSSL refuses them.
+    lines = ca_certificate.encode("ascii", "ignore").decode().splitlines()
+    pem = "".join(f"{line.strip()}\n" for line in lines if line.strip())
     try:
-        return ssl.create_default_context(cadata=pem)
-    except (ssl.SSLError, TypeError, ValueError) as error:
+        # Empty text would stand for the system's authorities.
+        return ssl.create_default_context(cadata=pem or "\n")
+    except (ssl.SSLError, ValueError) as error:
         raise ValueError(
             "`ca_certificate` must hold the certificate's own text, whole, and not a path"
         ) from error

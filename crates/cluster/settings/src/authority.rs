@@ -8,6 +8,8 @@ use rustls::pki_types::pem::PemObject;
 /// TLS libraries take text that has no certificate for an empty list of authorities, and then refuse
 /// every server with an error that names no cause. So such text is refused here.
 pub(crate) fn parse(text: &str) -> Result<String, String> {
+    // A certificate that is pasted from a file of Windows may bring its byte order mark along.
+    let text = text.replace('\u{feff}', "");
     let pem = String::from_iter(text.trim().lines().flat_map(|line| [line.trim(), "\n"]));
     let mut authorities = rustls::RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {

@@ -51,6 +51,7 @@ mod tests {
         for text in [both.clone(), indented("    "), indented("\t"), both.replace('\n', " \r\n")] {
             assert_eq!(load(&text), Ok(both.clone()));
         }
+        assert_eq!(load(&format!("\u{feff}{both}")), Ok(both));
     }
 
     #[test]
