@@ -4,7 +4,7 @@ use std::{
     io::{ErrorKind, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     ops::ControlFlow,
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -17,11 +17,14 @@ use contrail_testkit::echo_elf;
 use object_store::memory::InMemory;
 use tokio_util::sync::CancellationToken;
 
+static WARNINGS: Mutex<String> = Mutex::new(String::new());
+
 fn listening(stop: CancellationToken) -> (Bridge, SocketAddr) {
     let socket = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = socket.local_addr().unwrap();
     let listeners = vec![Listener { socket, guest_port: None, has_outside_clients: false }];
-    (Bridge::new(listeners, Surroundings::default(), |_| {}, stop).unwrap(), address)
+    let warn = |warning: &str| WARNINGS.lock().unwrap().push_str(warning);
+    (Bridge::new(listeners, Surroundings::default(), warn, stop).unwrap(), address)
 }
 
 /// Records while `clients` runs, and checks that the recording replays.
@@ -69,6 +72,8 @@ fn a_client_that_never_reads_is_dropped_and_others_are_served() {
         let accepted = (0..4096).take_while(|_| deaf.write_all(&[0; 1 << 16]).is_ok()).count();
         assert!(accepted < 4096, "256 MiB were buffered");
         assert_eq!(converse(TcpStream::connect(address).unwrap(), b"next"), b"next");
+        let warning = format!("{} (channel 100) was reset", deaf.local_addr().unwrap());
+        assert!(WARNINGS.lock().unwrap().contains(&warning));
     });
 }
 

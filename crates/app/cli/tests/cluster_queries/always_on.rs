@@ -146,7 +146,8 @@ pub(crate) async fn info(site: &Site, recording: &str) -> Value {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_acknowledged_length_outlives_its_recorder_and_answers_exactly() {
-    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    // Only on Ceph does an acknowledgement wait until the copies are confirmed.
+    let (site, folder) = (Site::start_on_ceph(1).await, tempfile::tempdir().unwrap());
     let destination = "--upload routing --label host=routing-7";
     let mut recorder = Recorder::start(&site, folder.path(), destination).await;
     recorder.talk(5).await;
@@ -227,7 +228,8 @@ async fn the_first_digits_of_an_earlier_length_stay_good_and_only_for_its_reader
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recorder_is_told_of_a_damaged_chunk_and_loses_nothing_that_follows() {
-    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    // Nodes read old chunks again from any other store, which would hide a missing check of new ones.
+    let (site, folder) = (Site::start_on_ceph(1).await, tempfile::tempdir().unwrap());
     let mut recorder = Recorder::start(&site, folder.path(), "--upload routing").await;
     recorder.talk(2).await;
     recorder.is_saved(&site, "routing").await;
