@@ -101,7 +101,7 @@ The problems that they describe are still real.
 ## Guests
 
 - [Generating a run of any size](guests-pacing.md), and [making the guests hard](guests-hard-cases.md)
-- [A recorded service's disk is read-only](a-read-only-disk.md), [a blocking write blocks](blocking-writes-and-stops.md), and [four bugs of the recorder](bugs/0.3.0/the-recorder.md)
+- [A recorded service's disk is read-only](a-read-only-disk.md), [a blocking write blocks](blocking-writes-and-stops.md), [four bugs of the recorder](bugs/0.3.0/the-recorder.md), and [an independent test of those and of access](bugs/0.3.0/testing-the-kit-and-access.md)
 - [Ordinary programs](ordinary-programs.md), [Linux's calls inside the guest](linux-in-the-guest.md), and [how fast a recorded Redis serves](recorded-redis.md)
 - [Who was affected](who-was-affected.md), and [following a flow across services](across-services.md), also [where a run lags or has expired](flows-through-parts-of-runs.md), and [which peers are outside](declared-outside-peers.md), and [where a flow's list of recordings is kept](flow-scopes-in-the-store.md)
 - [Answers about dropped lengths](answers-on-later-lengths.md)
