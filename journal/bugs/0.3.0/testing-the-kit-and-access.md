@@ -12,6 +12,7 @@ a mock provider, and clusters of this release and of 0.3.0.
 | A stop hung on a stalled terminal | With standard output and standard error on one terminal that nobody read, the recorder was still there 40 s after SIGTERM or SIGINT. The first fix's test had standard error on a pipe. | Once the run is safe, the recorder exits 5 s after a signal or a crash's upload, even if it cannot print. |
 | Two writes passed the read-only disk | `write` and `ftruncate` succeeded on a descriptor from `O_PATH`. So did `mprotect` and `msync` on a file's shared mapping. | Both fail, as on Linux. |
 | A guest of 0.3.0 saved a file unseen | It wrote in `/tmp` and renamed the file to `/data/db`. The warning about old kits came only with `--file`. | Every such guest gets the warning. Its kernel does not announce a rename, so only a rebuild ends the loss. |
+| Two guides issued tokens to `routing` and `prometheus` | A cluster with sign-on refuses those names. | They begin with `service:`. |
 | Python refused a `ca_certificate` that the command took | Blank lines, or a comment with an umlaut. An empty one meant the system's authorities. Both refused a byte order mark. | They now agree on 17 variants. |
 
 **Redis.** We first suspected the kit's allocator. The cause is a patch of Debian's, which frees the result of `get_current_dir_name` with `zfree` when a save fails.
