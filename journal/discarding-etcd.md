@@ -28,6 +28,8 @@ In the last two cases, emptying all of etcd brought everything back from the sto
 
 The fault checker ran each loss once, on four nodes with about 400 queries and 80 recordings, with unoptimized nodes on a busy machine. No query was acknowledged for 4.6 s after etcd was emptied, 5.8 s after a rollback,
 and 5.9 s after flipped bits and a blackout. The members were ready 1.2 to 1.5 s after an empty start. All three kinds of damage above now lose nothing.
+A longer campaign of eight faults, with 3,314 queries and 394 recordings, broke no promise. In one of its faults the damaged leader crashed while another member was rejoining, and etcd was away for 31 s, of which 20 were the last member's patience.
+The launcher's source lost 818 lines, net, and all Rust 446 with the new tests. The study had estimated 1,740 for the launcher, without counting new code.
 Stopped cluster folders of 0.1.0, 0.2.0 and 0.3.0 started from their disks, and kept their tokens, revocation, recording and answer through a later empty start.
 
 ## Wrong guesses, and what was found on the way
