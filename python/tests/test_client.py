@@ -17,6 +17,7 @@ from conftest import ROOT, Run
 from nbclient import NotebookClient
 
 import contrail
+from contrail.csv_file import write_csv
 
 QUERIES: dict[str, contrail.Query] = {
     "bytes": {"sinks": [{"events": (9000, 9400)}]},
@@ -69,6 +70,12 @@ def test_a_csv_file_is_that_of_the_command(link: str, run: Run, folder: Path, fo
     assert written == (folder / "command.csv").read_bytes()
     assert b"\0" not in written
     assert (b",'1" in written) == (form == "spreadsheet")
+
+
+def test_a_spreadsheet_that_expects_other_separators_finds_no_formula(tmp_path: Path) -> None:
+    table = pa.table({"text": ['a;=1\t "@2\r\n-3;4']})
+    write_csv(table.to_reader(), tmp_path / "table.csv", spreadsheet=True)
+    assert (tmp_path / "table.csv").read_bytes().endswith(b"""\n"'a;'=1\t' ""@2\r\n'-3;4"\n""")
 
 
 def test_a_table_says_what_the_canonical_answer_and_the_events_say(link: str, run: Run) -> None:

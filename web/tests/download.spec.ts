@@ -88,12 +88,14 @@ test("a table that is too large is refused at once, with a command that works", 
 });
 
 test("a table for spreadsheets says that it is UTF-8", async ({ page, folder }) => {
-  const city = await record(join(folder, "city"), "tests/echo.c", [message(0, 7, "Köln")]);
+  const city = await record(join(folder, "city"), "tests/echo.c", [message(0, 7, "Köln;=1")]);
   await serve(city, async (link) => {
     await open(page, link, { grain: "event" });
     const download = page.waitForEvent("download");
     await button(page, FORMATS.spreadsheet).click();
-    expect(await readFile(await (await download).path(), "utf8")).toMatch(/^\ufeffsink.*"'Köln"/s);
+    expect(await readFile(await (await download).path(), "utf8")).toMatch(
+      /^\ufeffsink.*"'Köln;'=1"/s,
+    );
   });
 });
 

@@ -1,6 +1,7 @@
 """Writing a table as CSV, byte for byte as the command does."""
 
 import os
+import re
 import uuid
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -11,6 +12,8 @@ import pyarrow as pa
 
 SPREADSHEET_NUMBER_MAX = 10**15 - 1
 """A spreadsheet keeps 15 digits of a number."""
+MARKED_PLACES = re.compile(r'^|(?<=[;\t\r\n])(?=[ "]*[=+@-])')
+"""A text's start, and where a formula would begin if a spreadsheet expects semicolons or tabs."""
 
 
 def write_csv(batches: pa.RecordBatchReader, path: Path, spreadsheet: bool) -> None:
@@ -32,7 +35,8 @@ def write_csv(batches: pa.RecordBatchReader, path: Path, spreadsheet: bool) -> N
 def _cells(column: "pa.Array[Any]", mark: str) -> Iterator[str]:
     """`mark` goes before each cell that the reader would otherwise change."""
     if pa.types.is_string(column.type):
-        return ('"' + mark + text.replace('"', '""') + '"' for text in column.to_pylist())
+        texts = (MARKED_PLACES.sub(mark, text) for text in column.to_pylist())
+        return ('"' + text.replace('"', '""') + '"' for text in texts)
     if pa.types.is_timestamp(column.type):
         return (mark + _iso_time(time.value) for time in column)
     numbers = column.to_pylist()

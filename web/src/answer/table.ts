@@ -15,6 +15,8 @@ const LATEST_TIME = 2n ** 63n - 1n;
 const SYMBOL_FOR_NUL = "\u2400";
 /** A spreadsheet keeps 15 digits of a number. */
 const SPREADSHEET_NUMBER_MAX = 10n ** 15n - 1n;
+/** A text's start, and where a formula would begin if a spreadsheet expects semicolons or tabs. */
+const MARKED_PLACES = /^|(?<=[;\t\r\n])(?=[ "]*[=+@-])/g;
 
 type Cell = bigint | string;
 export type Table = { names: string[]; records: Cell[][]; about: Record<string, string> };
@@ -180,7 +182,8 @@ export const spreadsheet = (table: Table) => new Blob(["\ufeff", ...csvLines(tab
 /** `mark` goes before each cell that the reader would otherwise change. */
 function csvLines({ names, records }: Table, mark: string): string[] {
   const written = (cell: Cell, column: number) => {
-    if (typeof cell === "string") return `"${mark}${cell.replaceAll('"', '""')}"`;
+    if (typeof cell === "string")
+      return `"${cell.replace(MARKED_PLACES, mark).replaceAll('"', '""')}"`;
     if (!names[column]?.endsWith("_time"))
       return cell > SPREADSHEET_NUMBER_MAX ? mark + cell : cell;
     const second = new Date(Number(cell / 1_000_000n)).toISOString().slice(0, 19);

@@ -43,6 +43,19 @@ impl CsvWriter {
     }
 }
 
+/// A spreadsheet that expects semicolons or tabs between cells ignores the quotes, and begins a cell after each of
+/// those and each line break. So the mark also goes before what would then be a formula.
+fn marked(text: &str, mark: &str) -> String {
+    let mut marked = String::new();
+    for (place, piece) in text.split_inclusive([';', '\t', '\r', '\n']).enumerate() {
+        if place == 0 || piece.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']) {
+            marked += mark;
+        }
+        marked += piece;
+    }
+    marked
+}
+
 impl Writer for CsvWriter {
     fn push(&mut self, record: &[Cell<'_>]) -> anyhow::Result<()> {
         let CsvWriter { file, mark } = self;
@@ -55,7 +68,9 @@ impl Writer for CsvWriter {
                     let time = jiff::Timestamp::from_nanosecond(signed_nanoseconds(time).into())?;
                     write!(file, "{mark}{time:.9}{end}")?;
                 }
-                Cell::Text(text) => write!(file, "\"{mark}{}\"{end}", text.replace('"', "\"\""))?,
+                Cell::Text(text) => {
+                    write!(file, "\"{}\"{end}", marked(text, mark).replace('"', "\"\""))?;
+                }
             }
         }
         Ok(())

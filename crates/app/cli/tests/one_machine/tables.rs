@@ -73,6 +73,13 @@ fn a_csv_table_says_that_it_is_utf_8_and_marks_its_texts_for_a_spreadsheet() {
 }
 
 #[test]
+fn a_spreadsheet_that_expects_other_separators_finds_no_formula() {
+    let folder = with_sum_of([b"a;=1\t \"@2\r\n-3;4".to_vec()]);
+    let table = folder.ok("contrail query rec --spec all.json --format spreadsheet --with-events");
+    assert!(table.contains("\"'a;'=1\t' \"\"@2\r\n'-3;4\""), "{table}");
+}
+
+#[test]
 fn a_table_says_how_much_of_a_text_it_cut() {
     let folder = with_sum_of([1024, 1500].map(|len| vec![b'x'; len]));
     let table = "contrail query rec --spec all.json --format csv --with-events";
