@@ -142,4 +142,10 @@ test("a search that is repeated finds what has arrived since", async ({
   await upload(8);
   await button(page, "Search").click();
   await expect(region(page, "Coverage")).toContainText("2 events in all of 2 recordings");
+
+  await search(page, { text: "parcel P0 " });
+  await expect(region(page, "Coverage")).toContainText("4 events in all of 2 recordings");
+  await upload(9);
+  await search(page, { text: "parcel P7 " });
+  await expect(region(page, "Coverage")).toContainText("4 events in all of 3 recordings");
 });

@@ -166,8 +166,14 @@ async fn a_slow_provider_sees_no_refresh_token_twice_though_requests_are_dropped
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_dies_during_a_recheck_keeps_no_disabled_user_in() {
+    is_let_in_after_a_death_during_her_recheck(json!({"outage_grace_seconds": 3600})).await;
+    assert!(!is_let_in_after_a_death_during_her_recheck(json!({})).await);
+}
+
+/// Whether a disabled user is let in at all before another node has taken the recheck over, and ended her session.
+async fn is_let_in_after_a_death_during_her_recheck(settings: serde_json::Value) -> bool {
     let company = Company::start().await;
-    let [dying, other] = [(); 2].map(|()| company.node(json!({"outage_grace_seconds": 3600})));
+    let [dying, other] = [(); 2].map(|()| company.node(settings.clone()));
     let secret = company.session(&other, json!({})).await;
     company.provider.state().token_delay = Duration::from_secs(60);
     until_a_recheck_is_due().await;
@@ -180,12 +186,18 @@ async fn a_node_that_dies_during_a_recheck_keeps_no_disabled_user_in() {
 
     company.provider.state().token_delay = Duration::ZERO;
     company.provider.state().is_user_disabled = true;
-    let began = Instant::now();
-    while other.check(&secret).await.is_ok() {
+    let (began, mut is_let_in) = (Instant::now(), false);
+    loop {
+        match other.check(&secret).await {
+            Ok(_) => is_let_in = true,
+            Err(error) if error.code == ErrorCode::Unauthenticated => break,
+            Err(_) => {}
+        }
         assert!(began.elapsed().as_secs() < 60, "no other node takes the turn");
         until_a_recheck_is_due().await;
     }
     assert_eq!(other.check(&secret).await.unwrap_err().code, ErrorCode::Unauthenticated);
+    is_let_in
 }
 
 #[tokio::test(flavor = "multi_thread")]
