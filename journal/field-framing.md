@@ -14,11 +14,13 @@ and several HTTP requests in one packet. The code counted writes as replies, and
 Beyond four, an event is counted under each value (`ann or ...`) by one pass of sums over the list, so every customer is named and `--within` is exact about who could be meant.
 
 **Framing** is one pass over both directions. `httparse` reads heads and chunk sizes. A length on which servers may disagree (two lengths, or a length and chunks) ends the framing, and so does a reply with no length while another request waits.
-HTTP keeps the exchanges before that point. Lines keep none, since a surplus reply may be any of the earlier ones. A request that gets no reply cannot be told from one that was still waiting at the end, so that is left to the user.
+HTTP keeps the exchanges before that point. Lines keep none, since a surplus reply may be any of the earlier ones. A request that gets no reply cannot be told from one that was still waiting at the end, so either ends the framing of lines.
 
 Expressions for framing match lines, and not the stream, so that the result cannot depend on where packets end. Binary protocols therefore get only the default.
 
-**Cost,** not timed. The channels are searched to the end of the run, since a later packet may hold a request's value. A framing reads all their bytes on one thread.
+[The default was then made independent of how events cut a stream](bugs/0.3.0/fields-and-flows-tested.md).
+
+**Cost.** The channels are searched to the end of the run, since a later packet may hold a request's value. A framing reads all their bytes on one thread.
 
 **Tests.** Those of the guesses are gone, since they asserted that a later reply names *only* its customer: `a_reply_that_a_later_request_overtakes_names_its_own_customer`, `a_request_that_gets_no_reply_is_not_named_with_later_ones`,
 `a_reply_to_one_of_several_requests_names_all_their_customers` and `a_reply_takes_its_field_from_the_latest_match_on_its_connection`. The two tests of split values became `a_field_is_read_though_events_split_it`.

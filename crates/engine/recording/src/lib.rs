@@ -63,7 +63,7 @@ pub use manifest::{
     Ending, Facts, MANIFEST_NAME, MAX_CLOCK_LEAD, MAX_MANIFEST_BYTES, Manifest, Sizes,
 };
 pub use maps::WriteMaps;
-pub use needle::{Expression, Matching, Needle, regular_expression};
+pub use needle::{Expression, Matching, Needle, StreamExpression, regular_expression};
 pub use prefix::Prefix;
 pub use recorder::{
     CHECKPOINT_INSTRUCTIONS, Cadence, LatestEvent, Listener, Notice, Options, Progress, Retention,

@@ -7,6 +7,7 @@
 
 mod expressions;
 mod seams;
+mod streams;
 
 use std::{collections::VecDeque, ops, sync::Arc};
 
@@ -17,6 +18,7 @@ use regex_syntax::is_word_character;
 use rustc_hash::FxHashMap;
 
 pub use self::expressions::{Expression, regular_expression};
+pub use self::streams::StreamExpression;
 use self::{
     expressions::{compile, escaped},
     seams::Seams,

@@ -4,9 +4,11 @@
 //! event gets every value that it could have, as in `ann or bob` ([`unframed`]). If the user gives the protocol's
 //! [`Framing`], each byte gets the value of its own request ([`framed`]).
 
+mod asked;
 mod framed;
 mod http;
 mod lines;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod unframed;
@@ -15,27 +17,26 @@ mod values;
 use std::collections::{HashMap, hash_map::Entry};
 use std::time::Instant;
 
-use contrail_machine::{Channel, Event, EventNumber, InstructionCount};
+use contrail_machine::{Channel, Event, InstructionCount};
 use contrail_query::{Range, Selector, Term};
-use contrail_recording::{Error, Expression, Legend, Recording, Side};
+use contrail_recording::{ARGUMENTS_CHANNEL, Error, Expression, Legend, Recording, Side};
 
+use self::asked::Asked;
 pub use self::framed::Framing;
-use self::values::{Alternatives, Values};
+use self::stream::Division;
+use self::unframed::Carried;
+use self::values::Values;
 pub use self::values::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES};
 use crate::peers::is_on_a_connection;
 use crate::sieve::Tally;
-use crate::{Marked, Sifting, VIEW_BYTES_MAX};
+use crate::{EVENTS_PER_CLOCK_READING, Marked, Sifting, VIEW_BYTES_MAX};
 
 /// The values of some events of one side.
 pub(crate) struct Fields {
     values: Values,
-    /// An event has several entries if its bytes belong to several requests.
-    events: Assignments,
-    tallies: HashMap<Alternatives, Tally>,
+    asked: Asked,
+    carried: Carried,
 }
-
-/// It is sorted once it is complete.
-type Assignments = Vec<(EventNumber, Alternatives)>;
 
 /// What both ways of finding the values start from.
 struct Question<'a> {
@@ -50,20 +51,13 @@ struct Question<'a> {
 
 #[derive(Clone, Copy)]
 struct ChannelKind {
-    /// Only a connection's events are cut from a stream at arbitrary places.
-    is_connection: bool,
+    division: Division,
     /// Unknown for a connection whose opening is not in the recording.
     requests: Option<Side>,
     /// Whether the channel may have had events in a part of the run that has expired.
     lacks_start: bool,
-}
-
-/// An event whose values are wanted. There may be millions, so this is smaller than an [`Event`].
-#[derive(Clone, Copy)]
-struct Asked {
-    number: EventNumber,
-    instruction: InstructionCount,
-    channel: Channel,
+    /// When the channel had its last event whose values are wanted.
+    last_asked: InstructionCount,
 }
 
 impl Fields {
@@ -79,17 +73,19 @@ impl Fields {
     ) -> Result<Option<Fields>, Error> {
         let mut values = Values::new(sifting.event_bytes_max.unwrap_or(0).max(VIEW_BYTES_MAX));
         let (mut legend, mut channels, mut asked) =
-            (Legend::new(recording), HashMap::new(), vec![]);
+            (Legend::new(recording), HashMap::new(), Asked::new(sifting.within.clone()));
         let mut time = Range { first: u64::MAX, last: u64::MAX };
         for event in events {
             let event @ Event { number, instruction, channel, .. } = event?;
-            if let Entry::Vacant(slot) = channels.entry(channel) {
-                let (kind, start) = ChannelKind::of(recording, &mut legend, side, &event)?;
-                time.first = time.first.min(start);
-                slot.insert(kind);
+            match channels.entry(channel) {
+                Entry::Vacant(slot) => {
+                    let (kind, start) = ChannelKind::of(recording, &mut legend, side, &event)?;
+                    time.first = time.first.min(start);
+                    slot.insert(kind);
+                }
+                Entry::Occupied(known) => known.into_mut().last_asked = instruction,
             }
-            values.reserve(size_of::<Asked>() + size_of::<(EventNumber, Alternatives)>())?;
-            asked.push(Asked { number, instruction, channel });
+            asked.add(number, &mut values)?;
         }
         let numbers = || channels.keys().map(|channel| u64::from(channel.0));
         let term =
@@ -99,40 +95,46 @@ impl Fields {
         let deadline = sifting.deadline;
         let question = Question { recording, side, expression, channels, selector, deadline };
 
-        let mut events = match &sifting.framing {
-            Some(framing) => framed::assign(&question, framing, &asked, marks, &mut values)?,
-            None => Vec::new(),
-        };
-        events.sort_unstable();
-        events.dedup();
-        asked.retain(|event| events.binary_search_by_key(&event.number, |it| it.0).is_err());
-        events.extend(unframed::assign(&question, &asked, &mut values)?);
-        events.sort_unstable();
-        Ok((!question.is_late()).then(|| Fields { values, events, tallies: HashMap::new() }))
+        if let Some(framing) = &sifting.framing {
+            framed::assign(&question, framing, &mut asked, marks, &mut values)?;
+        }
+        let carried = unframed::assign(&question, &mut asked, &mut values)?;
+        Ok((!question.is_late()).then_some(Fields { values, asked, carried }))
     }
 
-    /// Counts the event in each of its groups that is `within` the wanted one, and says whether there is any.
-    pub(crate) fn count(&mut self, event: &Event, within: Option<&str>) -> bool {
-        let later = &self.events[self.events.partition_point(|it| it.0 < event.number)..];
-        let mut is_within = false;
-        for &(_, alternatives) in later.iter().take_while(|it| it.0 == event.number) {
-            if within.is_none_or(|wanted| self.values.is_within(alternatives, wanted)) {
-                self.tallies.entry(alternatives).or_default().add(Tally::of(event));
-                is_within = true;
-            }
+    /// Counts the event in each of its groups that is within the sifting's, and says whether there is any.
+    pub(crate) fn count(&mut self, event: &Event) -> bool {
+        if self.asked.is_undecided(event.number) {
+            self.asked.decide(event.number, self.carried.values_of(event), &mut self.values);
         }
-        is_within
+        self.asked.is_within(event.number)
     }
 
     /// The groups of the events that were counted, by name.
-    pub(crate) fn into_groups(self, within: Option<&str>) -> HashMap<String, Tally> {
-        self.values.groups(self.tallies, within)
+    pub(crate) fn into_groups(self) -> HashMap<String, Tally> {
+        self.values.groups(self.asked.tallies, self.asked.within.as_deref())
     }
 }
 
 impl Question<'_> {
     fn is_late(&self) -> bool {
         self.deadline.is_some_and(|deadline| Instant::now() > deadline)
+    }
+
+    /// The selected inputs and outputs in the order of the run, until the deadline. An error comes first.
+    fn events(&self) -> impl Iterator<Item = Result<(Side, Event), Error>> {
+        let events = |side| (side, self.recording.events(side, &self.selector).peekable());
+        let mut sides = [Side::Inputs, Side::Outputs].map(events);
+        let in_time =
+            |count: &u64| !count.is_multiple_of(EVENTS_PER_CLOCK_READING) || !self.is_late();
+        (0..).take_while(in_time).map_while(move |_| {
+            let heads = sides.iter_mut().enumerate().filter_map(|(place, (_, events))| {
+                Some((events.peek()?.as_ref().ok().map(|it| it.instruction), place))
+            });
+            let (_, place) = heads.min()?;
+            let (side, events) = &mut sides[place];
+            Some(events.next()?.map(|event| (*side, event)))
+        })
     }
 }
 
@@ -144,33 +146,25 @@ impl ChannelKind {
         side: Side,
         event: &Event,
     ) -> Result<(ChannelKind, u64), Error> {
+        let last_asked = event.instruction;
         if let Some(connection) = legend.connection(side, event)? {
             let requests = Some(if connection.dialled { Side::Outputs } else { Side::Inputs });
-            let kind = ChannelKind { is_connection: true, requests, lacks_start: false };
+            let kind = ChannelKind {
+                division: Division::Stream,
+                requests,
+                lacks_start: false,
+                last_asked,
+            };
             return Ok((kind, connection.opening.time.0));
         }
-        let is_connection = is_on_a_connection(legend, event)?;
-        let requests = (!is_connection).then_some(Side::Inputs);
-        let start = recording.start();
-        Ok((
-            ChannelKind { is_connection, requests, lacks_start: start.inputs + start.outputs > 0 },
-            0,
-        ))
+        let (division, requests) = if is_on_a_connection(legend, event)? {
+            (Division::Stream, None)
+        } else if event.channel < ARGUMENTS_CHANNEL && legend.speaks_protocol()? {
+            (Division::Lines, Some(Side::Inputs))
+        } else {
+            (Division::Messages, Some(Side::Inputs))
+        };
+        let lacks_start = recording.start().inputs + recording.start().outputs > 0;
+        Ok((ChannelKind { division, requests, lacks_start, last_asked }, 0))
     }
-}
-
-/// Merges what was found among the inputs and among the outputs into the order of the run. An error comes first.
-fn in_run_order<T>(
-    mut of_side: impl FnMut(Side) -> Box<dyn Iterator<Item = Result<T, Error>>>,
-    moment: impl Fn(&T) -> InstructionCount,
-) -> impl Iterator<Item = Result<(Side, T), Error>> {
-    let mut sides = [Side::Inputs, Side::Outputs].map(|side| (side, of_side(side).peekable()));
-    std::iter::from_fn(move || {
-        let heads = sides.iter_mut().enumerate().filter_map(|(place, (_, items))| {
-            Some((items.peek()?.as_ref().ok().map(&moment), place))
-        });
-        let (_, place) = heads.min()?;
-        let (side, items) = &mut sides[place];
-        Some(items.next()?.map(|item| (*side, item)))
-    })
 }

@@ -298,7 +298,7 @@ impl Involved {
             let fit = sieve.fit(&event)?;
             involved.unknown_peers += u64::from(fit == Fit::UnknownPeer);
             if fit != Fit::Yes
-                || fields.as_mut().is_some_and(|it| !it.count(&event, sifting.within.as_deref()))
+                || fields.as_mut().is_some_and(|it| !it.count(&event))
                 || sieve.group_of(&event)?.is_some_and(|name| !groups.add(name, &event, sifting))
             {
                 continue;
@@ -315,7 +315,7 @@ impl Involved {
         }
         sifting.keep_the_first(&mut involved.listed, batch);
         if let Some(fields) = fields {
-            groups.fill(fields.into_groups(sifting.within.as_deref()));
+            groups.fill(fields.into_groups());
         }
         let events = sifting.limit.min((involved.matching - involved.skipped) as usize);
         involved.rest = Rest { grain, runs, with_a_part, events };
@@ -352,7 +352,7 @@ impl Involved {
             if sifting.rank(&marked) > sifting.rank(&last)
                 && sieve.passes(&marked.event)?
                 && match &mut fields {
-                    Some(fields) => fields.count(&marked.event, within),
+                    Some(fields) => fields.count(&marked.event),
                     None => within.is_none() || sieve.group_of(&marked.event)? == sifting.within,
                 }
             {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use contrail_api::{Big, EventGroup, Grouping};
-use contrail_machine::{CLOCK_CHANNEL, Event, RANDOM_CHANNEL};
+use contrail_machine::{CLOCK_CHANNEL, Event, EventNumber, RANDOM_CHANNEL};
 use contrail_query::Range;
 use contrail_recording::{Connection, Error, EventBytes, Legend, Recording, Side};
 
@@ -96,8 +96,8 @@ impl<'a> Sieve<'a> {
 }
 
 impl Tally {
-    pub(crate) fn of(event: &Event) -> Tally {
-        Tally { events: 1, first: Some(event.number.0) }
+    pub(crate) fn of(event: EventNumber) -> Tally {
+        Tally { events: 1, first: Some(event.0) }
     }
 
     pub(crate) fn add(&mut self, other: Tally) {
@@ -134,7 +134,7 @@ impl Groups {
             || sifting.within.as_ref() == Some(&name);
         let name = if has_room { name } else { OTHER_GROUPS.into() };
         let is_within = sifting.is_within(&name);
-        self.counts.entry(name).or_default().add(Tally::of(event));
+        self.counts.entry(name).or_default().add(Tally::of(event.number));
         is_within
     }
 

@@ -30,6 +30,10 @@ fn recorded(system: &System) -> Folder {
 }
 
 fn shop() -> Folder {
+    shop_whose_greetings_end_with("")
+}
+
+fn shop_whose_greetings_end_with(ending: &str) -> Folder {
     let mut system = System::with_services(1);
     let feed = system.accept(0, "198.51.100.7:5000");
     let clients = ["192.0.2.1:4000", "192.0.2.1:4001", "192.0.9.9:4000"];
@@ -40,7 +44,7 @@ fn shop() -> Folder {
         (stranger, "hello"),
         (shared, "Customer: cy"),
     ] {
-        system.receive(client, greeting.as_bytes(), TO_LOG);
+        system.receive(client, format!("{greeting}{ending}").as_bytes(), TO_LOG);
         quote(&mut system, feed, client);
     }
     recorded(&system)
@@ -71,13 +75,13 @@ fn an_answer_is_grouped_and_filtered_by_peer() {
 
 #[test]
 fn a_reply_gets_every_value_that_its_connection_has_carried() {
-    let folder = shop();
+    let folder = shop_whose_greetings_end_with("\n");
     let field = "--field '^customer: (.*)' --ignore-case --peer 0.0.0.0/0";
-    assert_eq!(groups(&folder, field), ["1 ada", "1 Bob\\u{1b}", "1 (no match)", "1 ada or cy"]);
+    assert_eq!(groups(&folder, field), ["2 ada or cy", "1 Bob\\u{1b}", "1 (no match)"]);
     assert_eq!(groups(&folder, "--field '9{3}'"), ["8 999"]);
 
     let within = folder.json(&format!("{POISONED} {field} --within cy"))["outputs"].take();
-    assert_eq!((&within["matching"], within["listed"].as_array().unwrap().len()), (&1.into(), 1));
+    assert_eq!((&within["matching"], within["listed"].as_array().unwrap().len()), (&2.into(), 2));
     assert_eq!(within["listed"][0]["channel_info"]["peer"], "192.0.2.1:4000");
     folder.fails(&format!("{POISONED} --field '('"), 2, &["not valid: unclosed group"]);
     folder.fails(&format!("{POISONED} --group field"), 2, &["which field"]);

@@ -22,12 +22,11 @@ const SKELETON_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Expression {
-    regex: Regex,
+    pub(super) regex: Regex,
+    pub(super) ignores_case: bool,
     is_about_bytes: bool,
     /// It has a `^` or a `$`, which mean the ends of an event, or a `.*`, which would run on into the next message.
     pub(super) is_within_event: bool,
-    /// Under the flag `m`, a `^` or a `$` means the end of a line, and does not count here.
-    names_an_end_of_the_event: bool,
 }
 
 /// The parts of an expression that match one character or the edge of a word, in order.
@@ -36,6 +35,8 @@ struct Atoms {
     all: Vec<(Span, Names)>,
     has_byte_escape: bool,
     is_within_event: bool,
+    /// Each `^` and `$`, with whether it is a start.
+    anchors: Vec<(Span, bool)>,
 }
 
 /// What an atom names beyond ASCII.
@@ -68,15 +69,18 @@ pub fn regular_expression(written: &str, ignores_case: bool) -> Result<Expressio
         _ => atom.into(),
     };
     let regex = compile(&atoms.replace_in(written, rewritten), ignores_case)?;
-    let parsed = regex_syntax::ParserBuilder::new().utf8(false).build().parse(regex.as_str());
-    let names_an_end_of_the_event =
-        parsed.map_err(invalid)?.properties().look_set().contains_anchor_haystack();
-    let is_within_event = atoms.is_within_event;
-    Ok(Expression { regex, is_about_bytes, is_within_event, names_an_end_of_the_event })
+    Ok(Expression { regex, ignores_case, is_about_bytes, is_within_event: atoms.is_within_event })
 }
 
 pub(super) fn compile(written: &str, ignores_case: bool) -> Result<Regex, String> {
     compile_within(AUTOMATON_BYTES_MAX, written, ignores_case)
+}
+
+/// For an expression that is made from one which has passed the limits, and is only a few times as large.
+pub(super) fn compile_derived(written: &str, ignores_case: bool) -> Regex {
+    let mut builder = RegexBuilder::new(written);
+    builder.case_insensitive(ignores_case).dfa_size_limit(CACHE_BYTES_MAX);
+    builder.size_limit(usize::MAX).nest_limit(u32::MAX).build().expect("its parts are valid")
 }
 
 /// An expression for these very bytes.
@@ -117,19 +121,39 @@ fn takes_stray_bytes(class: &str) -> bool {
 }
 
 impl Expression {
-    /// Lets a `.*` or a `(?m)^` go on into the next event, since a line may come in several.
-    pub fn to_the_ends_of_lines(self) -> Expression {
-        Expression { is_within_event: self.names_an_end_of_the_event, ..self }
+    /// The same expression, in which `^` and `$` are the ends of any line.
+    pub(super) fn with_line_anchors(&self) -> Expression {
+        let mut written = self.regex.as_str().to_owned();
+        let syntax = ast::parse::Parser::new().parse(&written).expect("it has been compiled");
+        let Ok(Atoms { anchors, .. }) = ast::visit(&syntax, Atoms::default());
+        if anchors.is_empty() {
+            return self.clone();
+        }
+        for &(Span { start, end }, is_start) in anchors.iter().rev() {
+            let anchor = if is_start { "(?m:^)" } else { "(?:(?m-R:$)|(?mR:$))" };
+            written.replace_range(start.offset..end.offset, anchor);
+        }
+        Expression { regex: compile_derived(&written, self.ignores_case), ..*self }
     }
 
     /// Of each match, the first group that took part in it, or else all of it.
     pub fn values_in<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Range<usize>> + 'a {
-        let (shown, mut from) = (self.shown(bytes), 0);
+        self.matches_with_values(bytes, 0).map(|(_, value)| value)
+    }
+
+    /// Each match that begins at `from` or later, and its value.
+    pub fn matches_with_values<'a>(
+        &'a self,
+        bytes: &'a [u8],
+        mut from: usize,
+    ) -> impl Iterator<Item = (Range<usize>, Range<usize>)> + 'a {
+        let (shown, mut groups) = (self.shown(bytes), self.regex.capture_locations());
         std::iter::from_fn(move || {
-            let groups = self.regex.captures_at(&shown, (from <= shown.len()).then_some(from)?)?;
-            let whole = groups.get(0)?;
-            from = whole.end().max(whole.start() + 1);
-            Some(groups.iter().skip(1).flatten().next().unwrap_or(whole).range())
+            let start = (from <= shown.len()).then_some(from)?;
+            let whole = self.regex.captures_read_at(&mut groups, &shown, start)?.range();
+            from = whole.end.max(whole.start + 1);
+            let group = (1..groups.len()).find_map(|place| groups.get(place));
+            Some((whole.clone(), group.map_or(whole, |(start, end)| start..end)))
         })
     }
 
@@ -193,6 +217,7 @@ impl ast::Visitor for Atoms {
             Ast::ClassUnicode(_) => Names::Characters,
             Ast::Assertion(it) if matches!(it.kind, StartLine | EndLine | StartText | EndText) => {
                 self.is_within_event = true;
+                self.anchors.push((it.span, matches!(it.kind, StartLine | StartText)));
                 return Ok(());
             }
             Ast::Repetition(it) => {

@@ -3,13 +3,13 @@
 //! The nth reply answers the nth request, and the two make an *exchange*. Every byte of an exchange has the
 //! exchange's value. Events that break the framing are left to [`super::unframed`].
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use contrail_machine::{Channel, Event, EventNumber, Position};
 use contrail_recording::{Error, Expression, Side};
 
 use super::values::{ENTRY_BYTES, Value, Values};
-use super::{Asked, Assignments, Question, http::Http, in_run_order, lines::Lines};
+use super::{Asked, Question, http::Http, lines::Lines};
 use crate::Marked;
 
 /// An event is read, and a message is searched, in pieces of about this size.
@@ -106,21 +106,19 @@ struct Exchange {
     is_marked: bool,
 }
 
-/// Leaves out the events that cannot be framed. The result is incomplete if the question's deadline has passed.
+/// Leaves undecided the events that cannot be framed. The result is incomplete if the question's deadline has passed.
 pub(super) fn assign(
     question: &Question,
     framing: &Framing,
-    asked: &[Asked],
+    asked: &mut Asked,
     marks: impl Fn(Event) -> Marked,
     values: &mut Values,
-) -> Result<Assignments, Error> {
-    let &Question { recording, expression, ref channels, ref selector, .. } = question;
+) -> Result<(), Error> {
+    let &Question { recording, expression, ref channels, .. } = question;
     let mut conversations = HashMap::<Channel, Conversation>::new();
     let [mut inputs, mut outputs] =
         [Side::Inputs, Side::Outputs].map(|it| recording.event_bytes(it));
-    let events =
-        in_run_order(|side| Box::new(recording.events(side, selector)), |it| it.instruction);
-    for event in events.take_while(|_| !question.is_late()) {
+    for event in question.events() {
         let (side, event) = event?;
         let kind = channels.get(&event.channel).filter(|kind| !kind.lacks_start);
         let Some(requests) = kind.and_then(|kind| kind.requests) else { continue };
@@ -129,8 +127,7 @@ pub(super) fn assign(
         let conversation = conversations
             .entry(event.channel)
             .or_insert_with(|| Conversation::new(framing, expression));
-        let is_asked = side == question.side
-            && asked.binary_search_by_key(&event.number, |it| it.number).is_ok();
+        let is_asked = side == question.side && asked.is_undecided(event.number);
         if is_asked && !conversation.has_failed {
             conversation.messages.mark(role, &marks(event));
         }
@@ -144,12 +141,11 @@ pub(super) fn assign(
         }
         values.reserve(conversation.held_bytes())?;
     }
-    let mut assignments = Vec::new();
     for conversation in conversations.into_values() {
         values.release(conversation.held_bytes());
-        assignments.extend(conversation.finish(values)?);
+        conversation.finish(asked, values)?;
     }
-    Ok(assignments)
+    Ok(())
 }
 
 impl<'a> Conversation<'a> {
@@ -173,7 +169,7 @@ impl<'a> Conversation<'a> {
         Ok(())
     }
 
-    fn finish(mut self, values: &mut Values) -> Result<Assignments, Error> {
+    fn finish(mut self, asked: &mut Asked, values: &mut Values) -> Result<(), Error> {
         let certain = self.messages.follow(values, |emit| {
             let certain = self.protocol.finish(self.has_failed, emit);
             emit(Role::Request, Token::EndOfPart);
@@ -182,16 +178,16 @@ impl<'a> Conversation<'a> {
         })?;
         let Messages { directions, exchanges, mut marked, .. } = self.messages;
         marked.extend(directions.iter().flat_map(|it| &it.marked).map(|&(_, event)| (event, None)));
-        let mut assignments = Vec::new();
         for of_event in marked.chunk_by(|one, other| one.0 == other.0) {
             if of_event.iter().all(|(_, exchange)| exchange.is_some_and(|it| it < certain)) {
+                let mut distinct = BTreeSet::new();
                 for exchange in of_event.iter().filter_map(|it| it.1) {
-                    assignments
-                        .push((of_event[0].0, values.set(exchanges[&exchange].values.clone())?));
+                    distinct.insert(values.set(exchanges[&exchange].values.clone())?);
                 }
+                distinct.into_iter().for_each(|it| asked.decide(of_event[0].0, it, values));
             }
         }
-        Ok(assignments)
+        Ok(())
     }
 
     fn held_bytes(&self) -> usize {

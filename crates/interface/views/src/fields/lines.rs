@@ -53,15 +53,17 @@ impl Protocol for Lines<'_> {
     }
 
     fn finish(&mut self, has_failed: bool, emit: Emit) -> u64 {
-        // A log or a feed has only replies, and each of those stands alone.
-        let has_requests = self.messages[0] > 0 || !self.unfinished[0].is_empty();
+        // A log has only replies, and an input such as a file only requests. Each of those stands alone.
+        let has_begun = |role: usize| self.messages[role] > 0 || !self.unfinished[role].is_empty();
+        let is_dialogue = has_begun(0) && has_begun(1);
         for role in [Role::Request, Role::Reply] {
             if !self.unfinished[role as usize].is_empty() {
                 self.end_line(role, emit);
             }
         }
-        // The surplus reply may be any of the earlier ones, so none of those is certain either.
-        if has_failed || (has_requests && self.has_surplus_reply) { 0 } else { u64::MAX }
+        // The surplus reply, or the request without one, may be any of the earlier ones. So none of those is certain either.
+        let is_uneven = self.has_surplus_reply || self.messages[0] != self.messages[1];
+        if has_failed || (is_dialogue && is_uneven) { 0 } else { u64::MAX }
     }
 
     fn held_bytes(&self) -> usize {

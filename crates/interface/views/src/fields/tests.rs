@@ -2,12 +2,14 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use contrail_api::{EventGroup, Framing as Preset};
 use contrail_query::Grain;
-use contrail_recording::{Options, TrafficReader, identities, record};
+use contrail_recording::{
+    Options, StreamExpression, TrafficReader, identities, record, regular_expression,
+};
 use contrail_testkit::{Route, System};
 use object_store::memory::InMemory;
 
 use super::*;
-use crate::Involved;
+use crate::{Involved, testing::echo};
 
 /// One connection of a recorded server.
 struct Talk {
@@ -28,11 +30,15 @@ impl Talk {
                 None => system.receive(proxy, text, Route::to(backend)),
             }
         }
+        Talk::recorded(&system, proxy.channel)
+    }
+
+    fn recorded(system: &System, channel: u32) -> Talk {
         let (guest, store) = (system.guests().remove(0), Arc::new(InMemory::new()));
         let traffic = &mut TrafficReader::new(&guest.traffic[..]).unwrap();
         let go_on = &mut |_| ControlFlow::Continue(());
         let recording = record(store, &guest.elf, traffic, &Options::default(), go_on).unwrap();
-        let talk = Talk { recording, channel: Channel(proxy.channel), sifting: Sifting::default() };
+        let talk = Talk { recording, channel: Channel(channel), sifting: Sifting::default() };
         talk.with_field(r"to=(\w+)")
     }
 
@@ -78,7 +84,7 @@ fn a_field_is_read_though_events_split_it() {
     assert_eq!(customers(&["t", "o=b", "o", "b", "ok"]), ["bob"]);
     assert_eq!(customers(&["to", "=bob\nto=ann\n", "ok"]), ["ann or bob"]);
     assert_eq!(customers(&["to=an", "n;to=bob", "ok"]), ["ann or bob"]);
-    assert_eq!(customers(&["to=ann", "to=bob", "ok"]), ["ann or bob"]);
+    assert_eq!(customers(&["to=ann", "to=bob", "ok"]), ["ann or annto or bob"]);
     assert_eq!(customers(&["to=ann;to=bo", "ok", "b;", "ok"])[1], "ann or bo or bob");
     let talk = Talk::new(["to=ann\nt", "o=b", "ob\n", "ok"]).with_field("to=(.*)");
     assert_eq!(talk.of_events(Side::Outputs), ["ann or bob"]);
@@ -97,23 +103,156 @@ fn a_header_is_read_wherever_packets_end() {
 }
 
 #[test]
+fn no_cut_hides_a_customer() {
+    let long = format!("GET /a\r\ncookie: {}\r\nto: ann.lee\r\n\r\n", "x".repeat(300));
+    let stream = format!("to: bob\r\n{long}");
+    for (field, expected) in [
+        (r"^to: ([\w.]+)", "ann.lee or bob"),
+        (r"to: (\w+(?:\.\w+)*)", "ann.lee or bob"),
+        (r"(?s)GET /a.*?to: (\S+)", "ann.lee"),
+        (r"cookie: \w+\s+to: (\S+)\b", "ann.lee"),
+    ] {
+        let bytes = stream.as_bytes();
+        let cuts = (1..24).chain(bytes.len() - 24..bytes.len());
+        let cut_at =
+            |cut| bytes[..cut].chunks(100).chain(bytes[cut..].chunks(100)).collect::<Vec<_>>();
+        for packets in cuts.map(cut_at).chain([1, 7].map(|len| bytes.chunks(len).collect())) {
+            let talk = Talk::new(packets.iter().copied().chain([&b"ok"[..]])).with_field(field);
+            assert_eq!(talk.of_events(Side::Outputs), [expected], "{field} in {packets:?}");
+        }
+    }
+}
+
+/// The values of the matches in a stream's pieces are those of the whole text, whatever the expression.
+#[test]
+fn a_stream_is_matched_as_one_text() {
+    let atoms = [
+        "a",
+        "ab",
+        "é",
+        ".",
+        r"\w",
+        "[^a]",
+        r"\s",
+        r"\b",
+        "^",
+        "$",
+        "(?i:É)",
+        "(?:a|b\n)",
+        r"\xc3",
+    ];
+    let (repeats, letters) =
+        (["", "", "", "*", "+", "?", "+?", "{2,3}"], "aab \r\néé日".as_bytes());
+    let mut state = 1_u64;
+    let mut below = |bound: usize| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1);
+        (state >> 33) as usize % bound
+    };
+    for _ in 0..300 {
+        let mut part =
+            |_| format!("(?:{}){}", atoms[below(atoms.len())], repeats[below(repeats.len())]);
+        let written = String::from_iter((0..3).map(&mut part)) + "." + &part(0);
+        let pattern = StreamExpression::new(&regular_expression(&written, false).unwrap());
+        for _ in 0..30 {
+            let mut run = |_| &letters[below(letters.len() - 2)..][..1 + below(3)];
+            let text = Vec::from_iter((0..12).flat_map(&mut run).copied());
+            let (cut, all) =
+                (below(text.len()), |text| pattern.expression.matches_with_values(text, 0));
+            let settled = pattern.settled_until(&text[..cut], 0);
+            let [early, late] = [&text[..cut], &text]
+                .map(|it| Vec::from_iter(all(it).filter(|it| it.0.start < settled)));
+            assert_eq!(early, late, "{written} in {} at {cut}", text.escape_ascii());
+        }
+    }
+}
+
+/// The groups of each write to the standard output of a program that the kit built.
+fn in_log(writes: &[&str]) -> Vec<String> {
+    let mut system = System::with_services(1);
+    let feed = system.accept(0, "192.0.2.1:1");
+    for write in writes {
+        system.receive(feed, write.as_bytes(), Route { channel: 1, ..Route::to(feed) });
+    }
+    Talk::recorded(&system, 1).of_events(Side::Outputs)
+}
+
+#[test]
+fn a_write_to_a_log_has_the_values_of_its_lines() {
+    assert_eq!(
+        in_log(&["to=ann\n", "FAILED ", "to=b", "ob\n", "to=cy\n"]),
+        ["ann", "bob", "bob", "bob", "cy"]
+    );
+    assert_eq!(in_log(&["to=ann FAI", "LED\nto=bob\n"]), ["ann", "ann or bob"]);
+    assert_eq!(
+        in_log(&["to=ann\n", "FAILED\n", "to=bob\n", "to=cy\n"]),
+        ["ann", "ann or bob", "bob", "cy"]
+    );
+}
+
+fn of_bare_guest(messages: &[&str]) -> Vec<String> {
+    let recording = echo(messages.iter().map(|&it| (7, it.to_owned())));
+    let talk = Talk { recording, channel: Channel(7), sifting: Sifting::default() };
+    talk.with_field(r"to=(\w+)").of_events(Side::Outputs)
+}
+
+#[test]
+fn a_bare_guests_events_are_messages_unless_they_may_be_pieces_of_lines() {
+    assert_eq!(
+        of_bare_guest(&["to=ann", "GET to=bob", "t", "o=cy;", "ping"]),
+        ["ann", "bob", "cy", "cy", "ann or bob or cy"]
+    );
+    assert_eq!(
+        of_bare_guest(&["to=ann\n", "FAILED to=b", "ob\n"]),
+        ["ann", "b or bob", "b or bob"]
+    );
+}
+
+#[test]
+fn more_events_are_grouped_than_would_fit_in_a_view() {
+    let count = VIEW_BYTES_MAX / 30;
+    let recording = echo((0..count).map(|index| (1, format!("to={}\n", index % 2))));
+    let sifting =
+        Sifting { limit: 2, ..Sifting::default() }.grouped(None, Some(r"to=(\d)"), false).unwrap();
+    let all = vec![Range { first: 0, last: count - 1 }];
+    let groups =
+        Involved::find(&recording, Side::Outputs, Grain::Event, all, &sifting).unwrap().groups;
+    assert_eq!(Vec::from_iter(groups.iter().map(|it| it.events.0)), [count.div_ceil(2), count / 2]);
+}
+
+#[test]
+fn a_connection_with_a_reply_too_few_is_not_framed() {
+    let talk = Talk::new(["to=ann noreply\n", "to=bob\n", ">1\n", "to=cy\n", ">2\n"])
+        .framed(Preset::Lines);
+    assert_eq!(talk.of_events(Side::Outputs), ["ann or bob or cy"; 2]);
+}
+
+#[test]
+fn a_reply_that_comes_before_the_field_of_its_request_could_have_that_value() {
+    let refusal = ">HTTP/1.1 413 Too Large\r\n\r\n";
+    assert_eq!(customers(&["POST /\n\n", refusal, "to=bob"]), ["bob"]);
+    assert_eq!(customers(&["POST /\n\n", refusal, "to=b", "ok", "ob"])[0], "b or bob");
+    let pipelined = ["GET /?to=ann\n\nPOST /\n\n", "ok", refusal, "to=bob\n", "GET /?to=cy\n\n"];
+    assert_eq!(customers(&pipelined), ["ann or bob"; 2]);
+}
+
+#[test]
 fn a_reply_could_be_for_any_earlier_request() {
     let found = customers(&["ok", "to=ann;", "ok", "to=bob;", "ok", "to=eve;", "ok"]);
-    assert_eq!(found, ["(no match)", "ann", "ann or bob", "ann or bob or eve"]);
+    assert_eq!(found, ["(no match)", "ann or bob", "ann or bob or eve", "ann or bob or eve"]);
     assert_eq!(customers(&["GET /a to=bob PUT /b to=ann", "ok"]), ["ann or bob"]);
 }
 
 #[test]
 fn the_rest_of_a_reply_that_a_request_interrupts_names_its_own_customer() {
     let talk = Talk::new(["to=ann\n", ">head ", "to=bob\n", ">body\n", ">whole\n"]);
-    assert_eq!(talk.of_events(Side::Outputs), ["ann", "ann or bob", "ann or bob"]);
+    assert_eq!(talk.of_events(Side::Outputs), ["ann or bob"; 3]);
     assert_eq!(talk.framed(Preset::Lines).of_events(Side::Outputs), ["ann", "ann", "bob"]);
 }
 
 #[test]
 fn a_request_still_waits_after_one_without_the_field_is_answered() {
     let talk = Talk::new(["to=ann\n", "ping\n", ">1\n", "to=bob\n", ">2\n", ">3\n"]);
-    assert_eq!(talk.of_events(Side::Outputs), ["ann", "ann or bob", "ann or bob"]);
+    assert_eq!(talk.of_events(Side::Outputs), ["ann or bob"; 3]);
     assert_eq!(talk.framed(Preset::Lines).of_events(Side::Outputs), ["ann", "(no match)", "bob"]);
 }
 
@@ -130,9 +269,9 @@ fn each_of_thousands_of_values_is_named_and_lists_the_replies_that_it_could_have
     let replies = talk.positions(Side::Outputs);
     let groups = talk.sift(Side::Outputs, replies.clone(), None).groups;
     let count = |name: &str| groups.iter().find(|it| it.name == name).map(|it| it.events.0);
-    assert_eq!(groups.len(), 3004);
-    assert_eq!(["c0 or c1", "c0 or ...", "c2990 or ..."].map(count), [1, 2996, 10].map(Some));
-    for (within, expected) in [("c0", 3000), ("c0 or ...", 2996), ("c2990", 10), ("nobody", 0)] {
+    assert_eq!(groups.len(), 3003);
+    assert_eq!(["c0 or c1", "c0 or ...", "c2990 or ..."].map(count), [1, 2997, 11].map(Some));
+    for (within, expected) in [("c0", 3000), ("c0 or ...", 2997), ("c2990", 11), ("nobody", 0)] {
         assert_eq!(talk.sift(Side::Outputs, replies.clone(), Some(within)).listed.len(), expected);
     }
     let groups = talk.framed(Preset::Lines).sift(Side::Outputs, replies, None).groups;

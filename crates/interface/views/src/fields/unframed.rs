@@ -1,165 +1,346 @@
 //! Every value that an event could have, when nothing says where its channel's messages begin.
 //!
 //! On a connection, an event may hold a part of any message, so it could have any value that the connection
-//! carries. Only a reply cannot have the value of a later request.
+//! carries. Only a reply cannot have the value of a request that has not begun. One that has begun may
+//! still lack its field, as when a server answers a head before it reads the body.
 //!
-//! On any other channel an event is a whole message, or several. So it has the values of its own matches, or if it has
-//! none, it could have any that the channel has carried before.
+//! On any other channel an event has the values of its lines. A line without a match may belong to a longer message,
+//! so it could have any earlier value, or the next. If the channel has no lines, each event stands for one.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, VecDeque, hash_map::Entry};
 
-use contrail_machine::{Channel, Event, InstructionCount, Position};
-use contrail_query::{Range, Selector, Term};
-use contrail_recording::{Error, EventBytes, Expression, Hit, Needle, Recording, Side, TextPart};
+use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position};
+use contrail_recording::{Error, EventBytes, Side, StreamExpression};
 
-use super::values::{ENTRY_BYTES, Value, Values};
-use super::{Asked, Assignments, Question, in_run_order};
+use super::asked::Asked;
+use super::stream::{Division, Place, Stream};
+use super::values::{Alternatives, Value, Values};
+use super::{ChannelKind, Question};
 
-/// A value is completed from so many later events, and so many bytes of each.
-const CONTINUATION_MAX: usize = 256;
+/// A longer event is taken as several.
+const EVENT_BYTES_MAX: u32 = 16 << 20;
+/// A bare guest's channel has lines if one ends within so many of its first bytes.
+const FIRST_LINE_BYTES_MAX: u64 = 64 << 10;
+/// With more channels than this, another pass finds where each ends, so that its reader can be dropped there.
+const READERS_KEPT_MAX: usize = 1000;
+/// About what an entry of [`Reader::carried`] takes.
+const CARRIED_BYTES: usize = 32;
 
-/// Reads the values out of the events that a search has found.
-struct ValueReader<'a> {
-    recording: &'a Recording,
-    expression: &'a Expression,
-    side: Side,
-    bytes: EventBytes,
+/// The values that each channel has carried, for the events that have none of their own.
+#[derive(Default)]
+pub(super) struct Carried {
+    /// A channel's values, and where their moments begin in `moments`.
+    channels: HashMap<Channel, (Alternatives, usize)>,
+    /// From when an event could have each value. They ascend within a channel.
+    moments: Vec<InstructionCount>,
 }
 
-/// `asked` are in order. The result is incomplete if the question's deadline has passed.
+/// What is known of a channel before it is read.
+#[derive(Clone, Copy)]
+struct Outline {
+    division: Division,
+    last_event: Option<InstructionCount>,
+}
+
+/// Reads both directions of one channel.
+struct Reader {
+    kind: ChannelKind,
+    division: Division,
+    /// The direction that is asked about, and the other.
+    streams: [Stream; 2],
+    /// The side that spoke last, and since when.
+    turn: Option<(Side, InstructionCount)>,
+    /// Each value, and the moment from which an event could have it.
+    carried: HashMap<Value, InstructionCount>,
+    /// The earliest moment at which the request that has the next match may have begun.
+    next_request: Option<InstructionCount>,
+    /// For each direction, the offset of the latest match, and the moment from which its value counts.
+    latest: [Option<(u64, InstructionCount)>; 2],
+    lines: Lines,
+}
+
+/// Gives the asked events the values of their lines.
+#[derive(Default)]
+struct Lines {
+    /// The events whose lines may still get matches, with their first and last line.
+    waiting: VecDeque<(EventNumber, [u64; 2])>,
+    /// The first and last line of each match that a waiting or a later event may touch.
+    matches: Vec<([u64; 2], Value)>,
+    /// The lines before this have all their matches.
+    settled: u64,
+    latest_match: Option<Place>,
+}
+
+/// Decides the `asked` events that have values of their own. The result is incomplete if the question's deadline has passed.
 pub(super) fn assign(
     question: &Question,
-    asked: &[Asked],
+    asked: &mut Asked,
     values: &mut Values,
-) -> Result<Assignments, Error> {
-    let &Question { recording, side: asked_side, ref channels, ref selector, .. } = question;
-    if asked.is_empty() {
-        return Ok(Vec::new());
+) -> Result<Carried, Error> {
+    let (mut carried, mut readers) = (Carried::default(), HashMap::<Channel, Reader>::new());
+    if asked.are_all_decided() {
+        return Ok(carried);
     }
-    // Each value of a channel, with the moment from which an event that was asked about could have it.
-    let mut carried = HashMap::<Channel, Vec<(InstructionCount, Value)>>::new();
-    for &Asked { channel, .. } in asked {
-        let expired =
-            channels[&channel].lacks_start.then_some((InstructionCount(0), Value::EXPIRED));
-        carried.entry(channel).or_insert_with(|| Vec::from_iter(expired));
-    }
-    let (mut seen, mut own) = (HashSet::new(), HashMap::new());
-    let expression = &question.expression.clone().to_the_ends_of_lines();
-    let needle = Needle::Expression(expression.clone());
-    let [mut inputs, mut outputs] = [Side::Inputs, Side::Outputs].map(|side| ValueReader {
-        recording,
-        expression,
-        side,
-        bytes: recording.event_bytes(side),
-    });
-    let hits =
-        in_run_order(|side| recording.find(side, selector, &needle), |hit| hit.event.instruction);
-    for hit in hits.take_while(|_| !question.is_late()) {
-        let (side, hit) = hit?;
-        let Event { channel, instruction, number, .. } = hit.event;
-        let Some(of_channel) = carried.get_mut(&channel) else { continue };
-        let kind = channels[&channel];
-        let reader = if side == Side::Inputs { &mut inputs } else { &mut outputs };
-        let found = reader.values_of(&hit, kind.is_connection && needle.reach() > 0, values)?;
-        let is_request_of_a_reply = kind.requests == Some(side) && side != asked_side;
-        let since = match is_request_of_a_reply || !kind.is_connection {
-            true => hit.split.first().map_or(instruction, |part| part.event.instruction),
-            false => InstructionCount(0),
+    let (mut unread, pattern) = (outlines(question)?, StreamExpression::new(question.expression));
+    let mut bytes = [Side::Inputs, Side::Outputs].map(|it| question.recording.event_bytes(it));
+    for event in question.events() {
+        let (side, event @ Event { channel, instruction, .. }) = event?;
+        let Some(&Outline { division, last_event }) = unread.get(&channel) else { continue };
+        let reader = match readers.entry(channel) {
+            Entry::Occupied(known) => {
+                values.release(known.get().held_bytes());
+                known.into_mut()
+            }
+            Entry::Vacant(slot) => slot.insert(Reader::new(question.channels[&channel], division)),
         };
-        for &value in found.iter().filter(|&&value| seen.insert((channel, value))) {
-            values.reserve(ENTRY_BYTES)?;
-            of_channel.push((since, value));
+        let first_line = reader.streams[0].unit;
+        let bytes = &mut bytes[usize::from(side == Side::Outputs)];
+        let ends_line = reader.take(question, &pattern, (side, &event), bytes, values)?;
+        if division != Division::Stream && side == question.side {
+            if asked.is_undecided(event.number) {
+                let last_line = reader.streams[0].unit - u64::from(ends_line);
+                reader.lines.waiting.push_back((event.number, [first_line, last_line]));
+            }
+            let settled =
+                reader.streams[0].unsettled().map_or(reader.streams[0].unit, |it| it.unit);
+            reader.lines.settle(settled, asked, values)?;
         }
-        if !kind.is_connection
-            && side == asked_side
-            && asked.binary_search_by_key(&number, |it| it.number).is_ok()
-        {
-            own.insert(number, values.set(found)?);
+        if last_event != Some(instruction) && !reader.knows_enough(instruction) {
+            values.reserve(reader.held_bytes())?;
+            continue;
+        }
+        let reader = readers.remove(&channel).expect("it was just used");
+        carried.add(channel, reader.finish(question, &pattern, asked, values)?, values)?;
+        unread.remove(&channel);
+        if unread.is_empty() {
+            break;
         }
     }
+    for (channel, reader) in readers {
+        values.release(reader.held_bytes());
+        carried.add(channel, reader.finish(question, &pattern, asked, values)?, values)?;
+    }
+    Ok(carried)
+}
 
-    let mut lists = HashMap::new();
-    for (&channel, of_channel) in &mut carried {
-        of_channel.sort_unstable();
-        lists.insert(channel, values.list(&Vec::from_iter(of_channel.iter().map(|it| it.1)))?);
-    }
-    let assignment = |&Asked { number, instruction, channel }: &Asked| {
-        let so_far = carried[&channel].partition_point(|&(since, _)| since <= instruction);
-        (number, own.get(&number).copied().unwrap_or(lists[&channel].first(so_far)))
+fn outlines(question: &Question) -> Result<HashMap<Channel, Outline>, Error> {
+    let outline = |(&channel, kind): (&Channel, &ChannelKind)| {
+        (channel, Outline { division: kind.division, last_event: None })
     };
-    Ok(asked.iter().map(assignment).collect())
+    let mut outlines = HashMap::from_iter(question.channels.iter().map(outline));
+    // How many bytes each channel that may have lines has had without one.
+    let may_have_lines = outlines.iter().filter(|(_, it)| it.division == Division::Messages);
+    let mut searched = HashMap::<Channel, u64>::from_iter(may_have_lines.map(|(&it, _)| (it, 0)));
+    let needs_ends = outlines.len() > READERS_KEPT_MAX;
+    let mut bytes = question.recording.event_bytes(question.side);
+    for event in question.events() {
+        if !needs_ends && searched.is_empty() {
+            break;
+        }
+        let (side, Event { channel, instruction, position, len, .. }) = event?;
+        let Some(outline) = outlines.get_mut(&channel) else { continue };
+        outline.last_event = needs_ends.then_some(instruction);
+        if let Some(searched_bytes) = searched.get_mut(&channel).filter(|_| side == question.side) {
+            let len = len.min((FIRST_LINE_BYTES_MAX - *searched_bytes) as u32);
+            *searched_bytes += u64::from(len);
+            if bytes.read(position, len)?.contains(&b'\n') {
+                outline.division = Division::LinesOrMessages;
+            }
+            if outline.division != Division::Messages || *searched_bytes == FIRST_LINE_BYTES_MAX {
+                searched.remove(&channel);
+            }
+        }
+    }
+    Ok(outlines)
 }
 
-impl ValueReader<'_> {
-    /// Those of a match that several events split, and those of the event's own bytes.
-    fn values_of(
+impl Carried {
+    pub(super) fn values_of(&self, event: &Event) -> Alternatives {
+        let Some(&(all, start)) = self.channels.get(&event.channel) else {
+            return Alternatives::default();
+        };
+        let moments = &self.moments[start..start + all.count()];
+        all.first(moments.partition_point(|&since| since <= event.instruction))
+    }
+
+    fn add(
         &mut self,
-        Hit { event, split }: &Hit,
-        may_go_on: bool,
+        channel: Channel,
+        mut carried: Vec<(InstructionCount, Value)>,
         values: &mut Values,
-    ) -> Result<Vec<Value>, Error> {
-        let mut text = Vec::new();
-        for &TextPart { event: earlier, offsets: Range { first, last } } in split {
-            if earlier != *event {
-                let position = Position(earlier.position.0 + first);
-                text.extend(self.bytes.read(position, (last - first + 1) as u32)?);
-            }
-        }
-        text.extend(self.bytes.of(event)?);
-        let mut found = Vec::from_iter(self.expression.values_in(&text));
-        let mut longer = None;
-        if let Some(last) = found.last().filter(|it| may_go_on && is_open(&text[it.end..]))
-            && !text.ends_with(b"\n")
-        {
-            let start = last.start;
-            let [end_of_turn, end] = self.complete(event, last.clone(), &mut text)?;
-            *found.last_mut().expect("it was just seen") = start..end_of_turn;
-            longer = Some(start..end);
-        }
-        found.into_iter().chain(longer).map(|value| values.value(&text[value])).collect()
-    }
-
-    /// The `value` reaches the end of `text`, with which the event ends. This adds what the next events have of it.
-    /// The value may also have ended where the other side spoke, so this returns its end at that point, and its last end.
-    fn complete(
-        &mut self,
-        event: &Event,
-        value: std::ops::Range<usize>,
-        text: &mut Vec<u8>,
-    ) -> Result<[usize; 2], Error> {
-        let (channels, time) =
-            (Range::only(event.channel.0.into()), Range { first: event.time.0, last: u64::MAX });
-        let selector = Selector { terms: vec![Term { channels, time, ..Term::EVERYTHING }] };
-        let is_past =
-            |it: &Result<Event, Error>| matches!(it, Ok(it) if it.instruction <= event.instruction);
-        let later = |side| self.recording.events(side, &selector).skip_while(is_past);
-        let other_side = if self.side == Side::Inputs { Side::Outputs } else { Side::Inputs };
-        let turn = later(other_side).next().transpose()?.map_or(u64::MAX, |it| it.instruction.0);
-        let (mut end_of_turn, mut end) = (value.end, value.end);
-        for next in later(self.side).take(CONTINUATION_MAX) {
-            let (Event { position, len, instruction, .. }, joint) = (next?, text.len());
-            text.extend(self.bytes.read(position, len.min(CONTINUATION_MAX as u32))?);
-            let longer = self.expression.values_in(text).find(|it| it.start == value.start);
-            let longer = longer.map_or(end, |it| it.end.max(end));
-            // A value does not swallow the beginning of the next match.
-            let values_from = |start: usize| self.expression.values_in(&text[start..]).count();
-            if values_from(longer.max(joint)) < values_from(joint) {
-                break;
-            }
-            end = longer;
-            if instruction.0 < turn {
-                end_of_turn = end;
-            }
-            if !is_open(&text[end..]) || len as usize > CONTINUATION_MAX {
-                break;
-            }
-        }
-        Ok([end_of_turn, end])
+    ) -> Result<(), Error> {
+        carried.sort_unstable();
+        let (moments, list): (Vec<_>, Vec<_>) = carried.into_iter().unzip();
+        values.reserve(size_of_val(&moments[..]))?;
+        self.channels.insert(channel, (values.list(&list)?, self.moments.len()));
+        self.moments.extend(moments);
+        Ok(())
     }
 }
 
-/// Whether a value may go on though these bytes follow it: there are none, or only the beginning of a character.
-fn is_open(rest: &[u8]) -> bool {
-    str::from_utf8(rest)
-        .map_or_else(|it| it.valid_up_to() == 0 && it.error_len().is_none(), str::is_empty)
+impl Reader {
+    fn new(kind: ChannelKind, division: Division) -> Reader {
+        let carried =
+            HashMap::from_iter(kind.lacks_start.then_some((Value::EXPIRED, InstructionCount(0))));
+        let (streams, lines) = Default::default();
+        Reader {
+            kind,
+            division,
+            streams,
+            turn: None,
+            carried,
+            next_request: None,
+            latest: [None; 2],
+            lines,
+        }
+    }
+
+    /// Says whether the event ends a line.
+    fn take(
+        &mut self,
+        question: &Question,
+        pattern: &StreamExpression,
+        (side, event): (Side, &Event),
+        reader: &mut EventBytes,
+        values: &mut Values,
+    ) -> Result<bool, Error> {
+        let turn = self.turn.filter(|it| it.0 == side).map_or(event.instruction, |it| it.1);
+        self.turn = Some((side, turn));
+        if side != question.side
+            && self.kind.requests == Some(side)
+            && self.division != Division::Messages
+        {
+            self.next_request.get_or_insert(event.instruction);
+        }
+        let (place, mut ends_line) = (usize::from(side != question.side), false);
+        let mut stream = std::mem::take(&mut self.streams[place]);
+        for offset in (0..event.len).step_by(EVENT_BYTES_MAX as usize) {
+            let position = Position(event.position.0 + u64::from(offset));
+            let bytes = reader.read(position, (event.len - offset).min(EVENT_BYTES_MAX))?;
+            let (reading, moments) = ((pattern, self.division), [event.instruction, turn]);
+            stream.take(reading, bytes, moments, &mut |ends, value| {
+                self.note(question, place == 0, ends, values.value(value)?);
+                Ok(())
+            })?;
+            ends_line = self.division == Division::Messages || bytes.ends_with(b"\n");
+        }
+        self.streams[place] = stream;
+        Ok(ends_line)
+    }
+
+    fn note(
+        &mut self,
+        question: &Question,
+        is_on_asked_side: bool,
+        [first, last]: [Place; 2],
+        value: Value,
+    ) {
+        let is_request_of_a_reply =
+            !is_on_asked_side && self.kind.requests.is_some_and(|it| it != question.side);
+        let since = match self.division {
+            Division::Stream if !is_request_of_a_reply => InstructionCount(0),
+            Division::Lines | Division::LinesOrMessages if is_on_asked_side => {
+                let earlier =
+                    self.lines.latest_match.map(|it| it.instruction.min(first.instruction));
+                earlier.map_or(first.turn, |it| it.max(first.turn))
+            }
+            _ => self.next_request.map_or(first.instruction, |it| it.min(first.instruction)),
+        };
+        // A match may be found twice, with different ends.
+        let latest = &mut self.latest[usize::from(!is_on_asked_side)];
+        let since = latest.filter(|it| it.0 == first.offset).map_or(since, |it| it.1);
+        *latest = Some((first.offset, since));
+        if !is_on_asked_side && self.next_request.is_some() {
+            self.next_request = Some(first.instruction);
+        }
+        self.carried.entry(value).and_modify(|it| *it = since.min(*it)).or_insert(since);
+        if is_on_asked_side && self.division != Division::Stream {
+            self.lines.matches.push(([first.unit, last.unit], value));
+            self.lines.latest_match = Some(first);
+        }
+    }
+
+    /// Whether no event after `now` can change the values of an asked one.
+    fn knows_enough(&self, now: InstructionCount) -> bool {
+        let is_past = |moment| moment > self.kind.last_asked;
+        let has_next_value = self.lines.latest_match.is_some_and(|it| is_past(it.instruction))
+            || self.turn.is_some_and(|(_, since)| is_past(since));
+        is_past(now)
+            && self.division != Division::Stream
+            && (self.division == Division::Messages || has_next_value)
+            && self.next_request.is_none_or(is_past)
+            && self.lines.waiting.is_empty()
+            && self.streams.iter().filter_map(Stream::unsettled).all(|it| is_past(it.instruction))
+    }
+
+    /// Returns each value that the channel has carried, after the moment from which an event could have it.
+    fn finish(
+        mut self,
+        question: &Question,
+        pattern: &StreamExpression,
+        asked: &mut Asked,
+        values: &mut Values,
+    ) -> Result<Vec<(InstructionCount, Value)>, Error> {
+        for (place, mut stream) in std::mem::take(&mut self.streams).into_iter().enumerate() {
+            stream.finish(pattern, &mut |ends, value| {
+                self.note(question, place == 0, ends, values.value(value)?);
+                Ok(())
+            })?;
+        }
+        self.lines.settle(u64::MAX, asked, values)?;
+        Ok(self.carried.into_iter().map(|(value, since)| (since, value)).collect())
+    }
+
+    fn held_bytes(&self) -> usize {
+        let Lines { waiting, matches, .. } = &self.lines;
+        size_of::<Reader>()
+            + self.streams.iter().map(Stream::held_bytes).sum::<usize>()
+            + self.carried.len() * CARRIED_BYTES
+            + waiting.len() * size_of::<(EventNumber, [u64; 2])>()
+            + size_of_val(&matches[..])
+    }
+}
+
+impl Lines {
+    /// Decides the waiting events that end before the line `settled`, if each of their lines has a match.
+    fn settle(
+        &mut self,
+        settled: u64,
+        asked: &mut Asked,
+        values: &mut Values,
+    ) -> Result<(), Error> {
+        if std::mem::replace(&mut self.settled, settled) == settled {
+            return Ok(());
+        }
+        self.matches.sort_unstable();
+        // Many events may be parts of the same line.
+        let mut previous = None;
+        while let Some((number, lines)) =
+            self.waiting.pop_front_if(|(_, [_, last])| *last < settled)
+        {
+            let own = match previous {
+                Some((known, own)) if known == lines => own,
+                _ => self.values_of(lines).map(|it| values.set(it)).transpose()?,
+            };
+            previous = Some((lines, own));
+            if let Some(own) = own {
+                asked.decide(number, own, values);
+            }
+        }
+        let needed = self.waiting.front().map_or(settled, |(_, [first, _])| settled.min(*first));
+        self.matches.retain(|([_, last], _)| *last >= needed);
+        Ok(())
+    }
+
+    /// `None` if one of the lines has no match.
+    fn values_of(&self, [first, last]: [u64; 2]) -> Option<Vec<Value>> {
+        let (mut without_match, mut values) = (first, Vec::new());
+        for &([start, end], value) in self.matches.iter().take_while(|it| it.0[0] <= last) {
+            if end >= first && start <= without_match {
+                without_match = without_match.max(end + 1);
+                values.push(value);
+            }
+        }
+        (without_match > last).then_some(values)
+    }
 }

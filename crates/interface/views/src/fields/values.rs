@@ -42,6 +42,10 @@ pub(super) struct Values {
 }
 
 impl Alternatives {
+    pub(super) fn count(self) -> usize {
+        self.count as usize
+    }
+
     pub(super) fn first(self, count: usize) -> Alternatives {
         Alternatives { count: self.count.min(count as u32), ..self }
     }

@@ -1,0 +1,63 @@
+# Fields, flows, tables and the page, tried by a tester who did not write them
+
+The tester is a model. It used the real programs, and compared each answer with its own client's log.
+
+## `--field`
+
+A client sent pipelined requests to a recorded nginx in packets of random lengths, with HEAD, chunks, `100-continue`, refusals and upgrades. nginx passed them to a backend.
+
+| find | cause | fix |
+|---|---|---|
+| With a plain `^`, or a match that begins 700 bytes before its value, the default left out the right customer for 44 of 62 replies. | It matched each event, and then mended the seams. | Each direction is matched as one text. None of the 62 is wrong now. |
+| A write to a log had only its own matches, though it held a part of another line. | An event was taken for a message. | An event has the values of its lines. |
+| A reply that comes before its request's field, such as `100 Continue` before a body, named only earlier customers. | A request was taken to begin at its match. | A reply also gets the next value. Nothing in the bytes shows that the next request has not begun. |
+| With lines, a request that got no reply shifted all later replies. | Only a surplus of replies was counted. | Any difference ends the framing. |
+| A node refused more than 1.5 million events. | Each event took 32 bytes. | Each takes two bits. Values are counted as they are found. |
+
+**How much of a stream to keep.** A fixed tail of 2 KB would miss long matches, and 64 KB would not fit for thousands of open connections.
+A lazy DFA cannot say where a live match began. So a second expression is derived, which matches every beginning of a match, and only that end of the text is kept.
+A test compares it with matching the whole text, for 300 random expressions.
+
+**One reading is not enough.** A body `to=ann` that is followed by `POST` reads as `annPOST`. So the text is also matched in pieces, which end where the other side speaks or an event begins with a match. That only adds alternatives.
+
+**Time,** one run each on a busy machine, for 2.5 million events on 2,000 channels. The field added 3.2 s to the question in 0.3.0, 6.5 s before this change, and 4.0 s after it.
+
+**What remains.** On a node, some hundreds of thousands of different values, or of framed requests, are refused as too large. A missing reply and a surplus one can cancel each other in a framing of lines.
+A `^` does not match where a message begins in the middle of a line and of an event, and the guide says so.
+
+## Tables
+
+`sqlite3` and Python read 25 awkward texts back whole. LibreOffice runs `=1+1` in `--format csv`, just as it does in the table of 0.3.0, which had no guard. It runs none in `--format spreadsheet`.
+But when it was told to expect semicolons, as spreadsheets in much of Europe do, it ignored the quotes, and took the end of `a;=1+1` for a formula. Such places now get an apostrophe too.
+LibreOffice 7.4 ignores the byte order mark when it converts a file from the command line, and must be told that it is UTF-8.
+
+## Flows
+
+Nothing was found in these variants of the third tutorial: a declared listener, an unrecorded proxy before Redis, each recorder killed before its first save, a folder that is absent, and a recorded peer in a declared network.
+Each was asked in both directions or with several declarations. A flow was complete while it went on only if the declaration covered the proxy, or a service that `--among` had left out. The guide warns of both.
+
+## Verdicts on changed tests
+
+| tests | verdict |
+|---|---|
+| Those of the guesses in `fields.rs` and `peers.rs` | They follow the decided change, and still compare whole lists of groups. |
+| The room that filtered events take | As strict: 300,000 values of 200 bytes exceed the new budget, as 90,000 did the old. |
+| The byte order mark | As strict, for the form that spreadsheets now get. |
+| `chain.name` under clang | As strict. It checks the refusal, both offered names, and GCC's answer. |
+| `flows.rs` | As strict or stricter. Every flow that was incomplete still is, and the harness's declaration makes that harder. The removed tests were of deleted inferences. |
+| `live_flows.rs`, and the flows of the commands, Python and the page | As strict. Only declarations and checks were added. |
+| The search of an expired time, and `waiting.rs` | Stricter. |
+| Rot in a large run | As strict as the decided promise. Its helper still bounds the acknowledgements, and demands the refusal. |
+| Dropped lengths | As strict. The open bug's case at 65% is now demanded, and a cluster computes each kind of answer again. |
+| `rollbacks.rs`, `retention.rs`, the slow provider and its outage | As strict, under the settings that were the defaults. No test has a slow provider under the new default. |
+| A node that dies during a recheck | **It had ceased to cover the default.** It now runs under both settings, and by default demands that the user is never let in. |
+| Greedy users | It follows a change of design: a newcomer now waits for a view. It has twice the users, and fails if one wait runs out. |
+| Those of earlier releases' programs | They went with the code that they tested, as decided. |
+
+This work itself changed what some tests of `--field` expect. A reply now names the next customer too, and `to=ann` before `to=bob` also reads as `annto`.
+The greetings in `a_reply_gets_every_value_that_its_connection_has_carried` now end their lines, since `ada` before `GET` cannot be told from a value that a packet cuts.
+In the page's test of framings, an event that holds a part of a line without a match now names the next customer too.
+
+## The page
+
+The tests of the four bugs pass in a browser, and so does a search that is repeated after another one. The other views that keep an earlier result while they load dim it, and belong to the same answer.
