@@ -209,8 +209,14 @@ def test_a_search_warns_that_it_reaches_past_what_is_saved(serve: Serve) -> None
     page: dict[str, Any] = {"events": [], "earlier_parts": [], "next": None, "unsaved_after": "7"}
     listed = {"recordings": [claim("a", "shop", "ann")]}
     node = serve(lambda path: (200, page if "/events" in path else listed))
+    shop = contrail.Client([node], "token").recording("shop")
     with pytest.warns(UserWarning, match="shop is searched only as far as it has been saved"):
-        assert not list(contrail.Client([node], "token").recording("shop").search("key"))
+        assert not list(shop.search("key", partial=True))
+    with (
+        pytest.warns(UserWarning, match="shop is searched only"),
+        pytest.raises(contrail.ContrailError, match="unsaved or has expired"),
+    ):
+        list(shop.search("key"))
 
 
 def test_every_partial_search_warns(serve: Serve) -> None:
@@ -219,7 +225,7 @@ def test_every_partial_search_warns(serve: Serve) -> None:
     node = serve(lambda path: (200, page if "/events" in path else listed))
     shop = contrail.Client([node], "token").recording("shop")
     with warnings.catch_warnings(record=True, action="default", category=UserWarning) as shown:
-        assert not [event for text in "abc" for event in shop.search(text)]
+        assert not [event for text in "abc" for event in shop.search(text, partial=True)]
     assert [warning.category for warning in shown].count(UserWarning) == 3
 
 

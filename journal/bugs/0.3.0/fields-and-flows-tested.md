@@ -36,6 +36,12 @@ LibreOffice 7.4 ignores the byte order mark when it converts a file from the com
 Nothing was found in these variants of the third tutorial: a declared listener, an unrecorded proxy before Redis, each recorder killed before its first save, a folder that is absent, and a recorded peer in a declared network.
 Each was asked in both directions or with several declarations. A flow was complete while it went on only if the declaration covered the proxy, or a service that `--among` had left out. The guide warns of both.
 
+## A search of one run
+
+A search of one recording that lacked unsaved or expired time only warned, and ended with 0, and so did Python's searches. The command now ends with 1, and Python raises after the last event unless `partial=True`.
+A listing with no text or peer still ends with 0. The search does not wait for a live run's next save, as one with a pattern does, since that would add seconds to every search.
+Python only warns if `since` is given and lies in the expired part of one run, because the page of events does not say so. Four tests that searched such runs now expect the failure, or accept it while the run goes on.
+
 ## Verdicts on changed tests
 
 | tests | verdict |

@@ -21,6 +21,7 @@ from contrail.search import (
     time_parameters,
     warn_if_unsaved,
     warn_of_gap,
+    whole_unless,
 )
 from contrail.transport import ContrailError, Transport
 from contrail.values import Event, KeptFrom, Side
@@ -84,6 +85,7 @@ class Client:
         side: Side | None = None,
         since: Moment | None = None,
         until: Moment | None = None,
+        partial: bool = False,
         **search: Unpack[Search],
     ) -> Iterator[Event]:
         """As `Recording.search`, in every recording that you may read, fits the pattern of `names`
@@ -93,7 +95,8 @@ class Client:
         params = recording_parameters(names, labels) | time_parameters(since, until)
         params["expect"] = (expect if isinstance(expect, str) else ",".join(expect)) or None
         params |= {"side": side, **search_parameters(contains, search)}
-        return events_of_pages(_whole(pages_of(self._transport, "/v1/events", params)))
+        pages = _whole(pages_of(self._transport, "/v1/events", params))
+        return events_of_pages(whole_unless(partial, pages))
 
     def _recording_of(self, claim: dict[str, Any]) -> Recording:
         kept_from = KeptFrom.in_json(claim.get("facts", {}))

@@ -22,6 +22,7 @@ from contrail.search import (
     time_parameters,
     warn_if_unsaved,
     warn_of_gap,
+    whole_unless,
 )
 from contrail.transport import Transport
 from contrail.values import Event, Explanation, Grain, KeptFrom, Policy, Query, Side, Term
@@ -49,6 +50,7 @@ class Recording:
         channel: int | None = None,
         since: Moment | None = None,
         until: Moment | None = None,
+        partial: bool = False,
         **search: Unpack[Search],
     ) -> Iterator[Event]:
         """The events that fit, in the order of the run. Of a long event, `data` is the part
@@ -56,6 +58,8 @@ class Recording:
 
         A time with no zone is in UTC, and an integer is nanoseconds since 1970. A string is read
         as the commands read it, so `until="07:29"` includes all of that minute.
+
+        If the run lacks some of that time, it raises after the last event, unless `partial` is true.
         """
         params = {
             **search_parameters(contains, search),
@@ -67,6 +71,7 @@ class Recording:
         if self.kept_from:
             warn_of_gap(f"{self.name}: {self.kept_from}")
         pages = pages_of(self._transport, f"{self._path}/events", params)
+        pages = whole_unless(partial, pages, is_whole=not self.kept_from or since is not None)
         return events_of_pages(warn_if_unsaved(self.name, page) for page in pages)
 
     def event(self, side: Side, number: int) -> Event:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Any, TypedDict
 
-from contrail.transport import Transport
+from contrail.transport import ContrailError, Transport
 from contrail.values import Event, Side
 
 Moment = datetime | str | int
@@ -32,6 +32,20 @@ def time_parameters(since: Moment | None, until: Moment | None) -> dict[str, Any
 def recording_parameters(names: str | None, labels: Mapping[str, str] | None) -> dict[str, Any]:
     joined = ",".join(f"{key}={value}" for key, value in (labels or {}).items())
     return {"names": names, "labels": joined or None}
+
+
+def whole_unless(
+    partial: bool, pages: Iterable[dict[str, Any]], is_whole: bool = True
+) -> Iterator[dict[str, Any]]:
+    """Raises after the last page if the search has left out events that may fit."""
+    for page in pages:
+        lacks_time = "unsaved_after" in page or "expired_before" in page
+        is_whole &= not lacks_time and not int(page.get("unknown_peers", 0))
+        yield page
+    if not is_whole and not partial:
+        problem = "a part of the wanted time is unsaved or has expired, or a peer has expired."
+        advice = "Leave it out with `since` or `until`, or accept that with `partial=True`."
+        raise ContrailError("incomplete_search", f"{problem} {advice}")
 
 
 def events_of_pages(pages: Iterable[dict[str, Any]]) -> Iterator[Event]:

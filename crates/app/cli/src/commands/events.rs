@@ -147,7 +147,13 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         keys["kept_from"] = json!(kept_from);
     }
     printer.end(&keys)?;
-    check_peers_known(printer.unknown_peers)
+    check_peers_known(printer.unknown_peers)?;
+    // A plain listing makes no claim that something is absent.
+    ensure!(
+        gaps.is_empty() || wanted.search.is_empty(),
+        "the run lacks a part of the wanted time; ask again later, or leave it out with --from or --to"
+    );
+    Ok(())
 }
 
 /// A recording that is absent, lacks time or cannot be searched does not stop the others, but the command fails in the end.

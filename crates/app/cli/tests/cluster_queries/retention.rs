@@ -260,7 +260,6 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
         for (command, rest) in [
             ("info", String::new()),
             ("replay", String::new()),
-            ("events", "--contains 0".into()),
             ("sources", format!("--output {last}")),
             ("sinks", format!("--input {}", kept.input.0)),
             ("why", format!("--output {last}")),
@@ -272,6 +271,7 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
         ] {
             assert_eq!(says_so(command, &rest).await.0, 0, "{command}");
         }
+        assert_eq!(says_so("events", "--contains 0").await.0, 1);
         let why = says_so("why", &format!("--output {last}")).await.1;
         assert!(!why.contains("covers them all"), "{why}");
         for (command, rest) in [

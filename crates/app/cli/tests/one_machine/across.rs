@@ -166,4 +166,8 @@ fn a_search_that_lacks_unsaved_time_fails() {
     let search = "contrail events 'sho*' --contains card";
     folder.fails(search, 1, &["is saved only up to", "lack a part of the wanted time"]);
     folder.ok(&format!("{search} --to 2026-03-01"));
+    let search = "contrail events shop --contains card";
+    folder.fails(search, 1, &["is saved only up to", "lacks a part of the wanted time"]);
+    folder.ok(&format!("{search} --to 2026-03-01"));
+    folder.ok("contrail events shop");
 }

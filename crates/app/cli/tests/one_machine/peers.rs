@@ -210,7 +210,9 @@ fn a_search_by_peer_counts_the_events_whose_peers_have_expired() {
     let outputs = incomplete(POISONED)["outputs"].take();
     assert_eq!([&outputs["matching"], &outputs["unknown_peers"]], [1, 1]);
     incomplete("contrail sinks rec --input 0- --text 9999");
-    folder.ok("contrail events rec --contains bob --peer 192.0.2.0/24");
+    let of_bob = "contrail events rec --contains bob --peer 192.0.2.0/24 --json";
+    let printed = folder.fails(of_bob, 1, &["lacks a part of the wanted time"]);
+    assert_eq!(serde_json::from_str::<Value>(&printed).unwrap()["unknown_peers"], 0);
 
     let search = contrail_views::Search {
         sides: vec![Side::Inputs, Side::Outputs],

@@ -60,11 +60,17 @@ fn mosquitto_serves_its_own_clients_and_a_message_is_traced_to_its_publisher() {
 
     // The run is asked about while it goes on, and the subscriber is served again afterwards.
     recorder.await_length();
-    while only_event(&folder, "rec --outputs --contains lorry").is_null() {
+    // A search of a run that goes on may lack its newest time, and then ends with 1.
+    let first_with_the_text = |side: &str| {
+        let found = folder.run(&format!("contrail events rec --{side} --contains lorry --json"));
+        assert!(matches!(found.status.code(), Some(0 | 1)), "{found:?}");
+        serde_json::from_slice::<serde_json::Value>(&found.stdout).unwrap()["events"][0].take()
+    };
+    while first_with_the_text("outputs").is_null() {
         recorder.await_length();
     }
-    let published = only_event(&folder, "rec --inputs --contains lorry");
-    let delivered = only_event(&folder, "rec --outputs --contains lorry");
+    let published = first_with_the_text("inputs");
+    let delivered = first_with_the_text("outputs");
     let (input, output) = (&published["number"], &delivered["number"]);
     let sinks = format!(r#"[{{"events": [{output}, {output}]}}]"#);
     folder.write("q.json", format!(r#"{{"sinks": {sinks}, "policy": "copy", "grain": "event"}}"#));
