@@ -22,6 +22,8 @@ A test compares it with matching the whole text, for 300 random expressions.
 
 **Time,** one run each on a busy machine, for 2.5 million events on 2,000 channels. The field added 3.2 s to the question in 0.3.0, 6.5 s before this change, and 4.0 s after it.
 
+Over HTTP, 1.7 million events took 4.2 s in 0.3.0, were refused before this change, and take 4.1 s now.
+
 **What remains.** On a node, some hundreds of thousands of different values, or of framed requests, are refused as too large. A missing reply and a surplus one can cancel each other in a framing of lines.
 A `^` does not match where a message begins in the middle of a line and of an event, and the guide says so.
 
