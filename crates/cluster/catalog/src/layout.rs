@@ -32,7 +32,7 @@
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use contrail_machine::InstructionCount;
@@ -260,6 +260,13 @@ impl Catalog {
         let probe = write_probe();
         self.store.put(&probe, PutPayload::new()).await?;
         Ok(self.store.head(&probe).await?.last_modified.into())
+    }
+
+    /// The time since 1970 by this host's clock or the store's, whichever is earlier. Whatever is deleted
+    /// for its age goes by this, so that one clock that jumps ahead deletes nothing.
+    pub async fn earlier_time(&self) -> Result<Duration, Error> {
+        let earlier = self.store_time().await?.min(SystemTime::now());
+        Ok(earlier.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
     }
 
     /// In ascending order. Only for a prefix whose objects a quota limits.

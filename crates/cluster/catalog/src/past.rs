@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use contrail_etcd::{Txn, TxnOp};
+use contrail_etcd::{Era, Txn, TxnOp};
 use contrail_machine::InstructionCount;
 use contrail_recording::{ChunkHash, Facts, Manifest, Prefix, RecordingId};
 use futures::{StreamExt, TryStreamExt, future::ready};
@@ -69,7 +69,8 @@ struct Sighting {
 /// Whether a hold stops the removal of lengths.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Expiry {
-    Proposed,
+    /// It holds only in this era, since a rebuild enters a run's lengths before the queries that pin them.
+    Proposed(Era),
     Final,
 }
 
@@ -157,7 +158,7 @@ impl Catalog {
         spared: &BTreeSet<UploadId>,
     ) -> Result<(), Error> {
         // In this order, nothing is taken to have been saved earlier than it was.
-        let folders = self.folders().await?;
+        let (era, folders) = (self.etcd.era().await?, self.folders().await?);
         let now = self.advance_clock(step_max).await?;
         for (name, folder) in folders {
             let folder = &folder.value;
@@ -166,7 +167,7 @@ impl Catalog {
             {
                 continue;
             }
-            if let Err(error) = self.expire_past(name, &entry.length, kept, now).await {
+            if let Err(error) = self.expire_past(name, &entry.length, kept, (era, now)).await {
                 tracing::warn!(%error, upload = %name, "cannot expire the past of a run now");
             }
         }
@@ -178,7 +179,7 @@ impl Catalog {
         name: UploadId,
         newest: &Length,
         kept: Duration,
-        now: u64,
+        (era, now): (Era, u64),
     ) -> Result<(), Error> {
         let Some(past) =
             self.change_past(name, |past| past.ages.observe(newest, kept, now)).await?
@@ -189,8 +190,9 @@ impl Catalog {
             return Ok(());
         };
         if self.is_free(name).await?
-            && self.unlist_before(name, start, Expiry::Proposed).await?
+            && self.unlist_before(name, start, Expiry::Proposed(era)).await?
             && self.is_free(name).await?
+            && self.etcd.era().await? == era
         {
             self.store.put(&name.horizon(start), PutPayload::new()).await?;
             self.finish_expiry(name).await?;
@@ -266,6 +268,10 @@ impl Catalog {
         expiry: Expiry,
     ) -> Result<bool, Error> {
         let (old, pinned) = (self.listed_before(name, start).await?, self.pinned().await?);
+        let is_current = match expiry {
+            Expiry::Proposed(era) => Some(era.is_current()),
+            Expiry::Final => None,
+        };
         if old.iter().any(|id| pinned.contains(id)) {
             return Ok(false);
         }
@@ -277,13 +283,15 @@ impl Catalog {
             for _ in 0..ATTEMPTS_MAX {
                 let Some(folder) = self.saved_folder(name).await? else { return Ok(false) };
                 let Some(newest) = &folder.value.newest else { return Ok(false) };
-                if newest.id == id || (folder.value.label.is_held && expiry == Expiry::Proposed) {
+                if newest.id == id || (folder.value.label.is_held && expiry != Expiry::Final) {
                     return Ok(false);
                 }
                 // Saves may come between, or a busy run would never expire. But an etcd that has gone
                 // back may take this length for the newest.
                 let has_later = present(&length_key(newest.id, name));
-                if self.unlist(name, id, vec![folder.unchanged_but_for_saves(), has_later]).await?
+                let mut conditions = vec![folder.unchanged_but_for_saves(), has_later];
+                conditions.extend(is_current.clone());
+                if self.unlist(name, id, conditions).await?
                     || self.length_in(name, id).await?.is_none()
                 {
                     continue 'lengths;

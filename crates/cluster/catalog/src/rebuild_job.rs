@@ -12,11 +12,12 @@ use contrail_etcd::{Compare, CompareOp, DeleteOptions, KeyValue, LOST_KEY, Lease
 use futures::future::{BoxFuture, ready, try_join_all};
 use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::state::{
     REBUILD_KEY, REBUILD_STEPS, REBUILDER_KEY, Seen, absent, encode, put, unix_seconds,
 };
+use crate::trust::TRUST_FOR;
 use crate::{Catalog, Error, Findings, UploadId, layout};
 
 /// How long a job stands still when its node dies.
@@ -182,6 +183,7 @@ impl Catalog {
 
     /// Stops early if etcd no longer has the job as this node saved it.
     async fn take_steps(&self, job: &mut Job, last_step: &LastStep<'_>) -> Result<(), Error> {
+        let began = Instant::now();
         self.restore_revocations().await?;
         if job.is_recovery {
             self.restore_identities().await?;
@@ -215,6 +217,10 @@ impl Catalog {
             }
         }
         self.rebuild_rest().await?;
+        if job.is_recovery {
+            // Until then a node may go by its last look at the lost etcd, and acknowledge what it has just stored.
+            sleep_until(began + TRUST_FOR).await;
+        }
         while let Err(obstacle) = last_step().await {
             if !self.save_job(job, |job| job.progress.obstacle = Some(obstacle), Vec::new()).await?
             {

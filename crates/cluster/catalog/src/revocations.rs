@@ -117,7 +117,7 @@ impl Catalog {
     pub async fn store_revocations(&self, revocations: &[Revocation]) -> Result<(), Error> {
         let stored = self.stored_revocations().await?;
         for revocation in revocations {
-            if revocation.is_needed() && !stored.contains(revocation) {
+            if !stored.contains(revocation) {
                 self.store_revocation(revocation).await?;
             }
         }
@@ -142,10 +142,15 @@ impl Catalog {
 
     pub(crate) async fn forget_old_revocations(&self) -> Result<(), Error> {
         let mut stored = self.stored_revocations().await?;
-        stored.retain(|revocation| !revocation.is_needed());
-        self.remove(stored.iter().map(layout::revocation).collect()).await?;
         let mut keys = self.etcd.list(REVOCATIONS).await?;
-        keys.retain(|key| Revocation::in_key(key).is_none_or(|revocation| !revocation.is_needed()));
+        let mut all = stored.iter().cloned().chain(keys.iter().filter_map(Revocation::in_key));
+        if all.all(|revocation| revocation.is_needed_at(unix_seconds())) {
+            return Ok(());
+        }
+        let Ok(now) = self.earlier_time().await.map(|now| now.as_secs()) else { return Ok(()) };
+        stored.retain(|revocation| !revocation.is_needed_at(now));
+        self.remove(stored.iter().map(layout::revocation).collect()).await?;
+        keys.retain(|key| Revocation::in_key(key).is_none_or(|it| !it.is_needed_at(now)));
         self.delete_keys(&keys).await
     }
 
@@ -165,9 +170,9 @@ impl Revocation {
         format!("{PENDING_REVOCATIONS}{self}")
     }
 
-    fn is_needed(&self) -> bool {
+    fn is_needed_at(&self, unix_seconds: u64) -> bool {
         self.expires_unix_seconds
-            .is_none_or(|expiry| expiry.saturating_add(KEPT_FOR_SECONDS) > unix_seconds())
+            .is_none_or(|expiry| expiry.saturating_add(KEPT_FOR_SECONDS) > unix_seconds)
     }
 
     pub(crate) fn in_key(found: &KeyValue) -> Option<Revocation> {

@@ -34,7 +34,7 @@ use crate::{Catalog, Error};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a node goes by one look. A longer gap between two is time enough to restore etcd.
-const TRUST_FOR: Duration = Duration::from_millis(1500);
+pub(crate) const TRUST_FOR: Duration = Duration::from_millis(1500);
 /// After this, a node also looks for a proof that needs no store.
 const STORE_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a request waits at a node that is not sure of etcd.

@@ -6,6 +6,8 @@
 
 use std::sync::Mutex;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Compare, CompareOp, Error, Etcd, KeyValue, Txn, TxnOp};
 
 /// Holds the era's number. An etcd without this key is in era 0.
@@ -14,7 +16,9 @@ pub const ERA_KEY: &str = "/contrail/era";
 const REVISION_BITS: u32 = 44;
 
 /// The time from one rebuild of etcd to the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Era(i64);
 
 /// The era of a handle's latest response, and how often that has changed.

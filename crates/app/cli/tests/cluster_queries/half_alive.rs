@@ -89,6 +89,22 @@ async fn a_coordinator_keeps_its_query_while_no_node_has_the_store() {
     assert_answer(&site.client, &id, &expected).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_outlives_its_coordinator_while_no_node_has_the_store() {
+    let (site, gate) = Site::with_gate(2).await;
+    let (recording, expected) = (warm_recording(&site).await, echo(100).1);
+    site.await_witness().await;
+    let id = query_that_waits_for(&site, &gate, &recording, GATEWAYS).await;
+    site.on(&["node-0"], TestCluster::kill);
+    eventually("the other node takes it over", async || {
+        let record = site.etcd_get(&format!("/contrail/queries/{id}")).await.unwrap();
+        record.contains(r#""coordinator":"node-1""#)
+    })
+    .await;
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_answer(&site.client, &id, &expected).await;
+}
+
 /// Node N knows only gateway N. Node-0 is a process, for the sake of its log.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {

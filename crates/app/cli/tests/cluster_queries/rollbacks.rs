@@ -133,9 +133,7 @@ async fn the_first_list_after_a_rollback_or_a_loss_of_etcd_is_whole() {
         ended(&site.client, &query).await;
         snapshot.restore(&etcd).await;
         assert_eq!(site.client.recordings().await.unwrap(), acknowledged);
-        let state =
-            async || site.client.status(&query).await.map(|it| it.state).map_err(|it| it.code());
-        eventually("the query is back", async || state().await == Ok(QueryState::Done)).await;
+        assert_eq!(site.client.status(&query).await.unwrap().state, QueryState::Done);
         assert_answer(&site.client, &query, &echo(2).1).await;
     }
 
@@ -263,10 +261,15 @@ async fn no_query_is_adopted_and_no_token_is_called_unknown_during_a_recovery() 
     snapshot.restore(&etcd).await;
     let reply = under_way.await.unwrap().unwrap();
     assert_eq!(reply.status(), reqwest::StatusCode::SERVICE_UNAVAILABLE);
+    // Once etcd is emptied, the query is entered as running, as a rebuild would.
+    let key = format!("/contrail/queries/{query}");
+    eventually("etcd is emptied", async || matches!(etcd.get(&key).await, Ok(None))).await;
+    let entries = snapshot.0.iter().filter(|entry| entry.key().ends_with(query.as_bytes()));
+    let puts = Vec::from_iter(entries.map(|entry| TxnOp::put(entry.key(), entry.value(), None)));
+    etcd.txn(Txn::new().and_then(puts)).await.unwrap();
     tokio::time::sleep(Duration::from_secs(5)).await;
-    let record = etcd.get(&format!("/contrail/queries/{query}")).await.unwrap();
-    let attempts = record.map(|it| it.json::<serde_json::Value>().unwrap()["attempts"].clone());
-    let attempts = attempts.map_or(0, |attempts| attempts.as_u64().unwrap());
+    let record = etcd.get(&key).await.unwrap().unwrap();
+    let attempts = record.json::<serde_json::Value>().unwrap()["attempts"].as_u64().unwrap();
     assert!(attempts <= done.attempts.into(), "the query has run again");
 
     etcd.txn(Txn::new().and_then([TxnOp::delete(rebuilder, None)])).await.unwrap();
@@ -309,7 +312,6 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
 
     for steps in RESTORE_ORDERS {
         let later = site.token_for("since-the-backup").await.token;
-        let unstored = site.token_for("at-the-last-moment").await.token;
         Snapshot::default().restore(&etcd).await;
         let mut sessions = Vec::new();
         for step in steps.split(' ') {
@@ -337,8 +339,6 @@ async fn nobody_gains_or_loses_access_in_any_order_of_a_restores_steps() {
         }
         await_import(&etcd).await;
         assert!(site.client.tokens().await.unwrap().contains(&later), "{steps}");
-        let is_back = async || site.client.tokens().await.unwrap().contains(&unstored);
-        eventually("the token that only the node's disk had is back", is_back).await;
         for client in sessions.iter().chain([&owner]) {
             client.recording(run).await.unwrap();
         }

@@ -8,11 +8,11 @@ use contrail_catalog::{Catalog, Entry};
 use contrail_etcd::{DISCARD_KEY, DISPOSABLE_KEY, Etcd, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_settings::Durability;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::time::sleep;
 
-use crate::fixture::{Commands, Fixture, Sample, user};
+use crate::fixture::{Commands, Fixture, Sample, connect, user};
 use crate::hesitant::Hesitant;
 use crate::lone_etcd::LoneEtcd;
 use crate::trust::{assert_rebuilding, believed_list, eventually, new_node, run, verdict};
@@ -181,6 +181,27 @@ async fn no_graph_is_deleted_because_a_rebuild_has_yet_to_come_to_its_run() {
     believed_list(catalog).await;
     catalog.clean(9).await.unwrap();
     graphs.head(&part).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_reads_the_ledger_only_once_no_node_acknowledges_by_the_lost_etcd() {
+    let fixture = Fixture::start().await;
+    let unaware =
+        Catalog::new(connect(&fixture.cluster).await, fixture.store.clone(), Durability::Vouched);
+    migrate(&unaware, &fixture.etcd).await;
+    verdict(&unaware).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    assert_rebuilding(&fixture.catalog).await;
+
+    let (sender, mut verdicts) = tokio::sync::mpsc::unbounded_channel();
+    let read_ledger = || {
+        let (unaware, sender) = (unaware.clone(), sender.clone());
+        async move { sender.send(unaware.check_etcd().await).map_err(|it| it.to_string()) }.boxed()
+    };
+    tokio::select! {
+        () = fixture.catalog.keep_rebuilding_with(&read_ledger) => unreachable!("it never returns"),
+        verdict = verdicts.recv() => assert!(verdict.unwrap().is_err()),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -167,15 +167,19 @@ pub(crate) fn assert_renewed(renewed: &Entry, before: &Entry) {
     assert_eq!(&Entry { label, ..renewed.clone() }, before);
 }
 
+pub(crate) async fn connect(cluster: &TestCluster) -> Etcd {
+    let settings = cluster.node_settings(0).unwrap();
+    let files = settings.etcd_tls();
+    let [authority, certificate, key] =
+        [&files.ca, &files.certificate, &files.key].map(|file| std::fs::read(file).unwrap());
+    let credentials = Credentials { authority, certificate, key };
+    Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap()
+}
+
 impl Fixture {
     pub(crate) async fn start() -> Fixture {
         let cluster = tokio::task::spawn_blocking(|| TestCluster::etcd(1)).await.unwrap().unwrap();
-        let settings = cluster.node_settings(0).unwrap();
-        let files = settings.etcd_tls();
-        let [authority, certificate, key] =
-            [&files.ca, &files.certificate, &files.key].map(|file| std::fs::read(file).unwrap());
-        let credentials = Credentials { authority, certificate, key };
-        let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap();
+        let etcd = connect(&cluster).await;
         let (catalog, store) = empty_catalog(&etcd);
         Fixture { catalog, etcd, store, _lone_etcd: None, cluster }
     }

@@ -14,6 +14,7 @@ use crate::fixture::{Commands, Fixture, Sample, hold, user};
 use crate::races::take_step;
 use crate::service::{KEPT, KEPT_ROUNDS, ROUND, Service, clean};
 use crate::space::report;
+use crate::trust::{assert_rebuilding, new_node};
 
 /// Nothing outlives this many rounds, unless something keeps it.
 const LIFE: u32 = 2 * KEPT_ROUNDS;
@@ -217,6 +218,26 @@ async fn nothing_expires_under_a_running_query() {
     etcd.txn(Txn::new().and_then([unpin(queried.id, "query")])).await.unwrap();
     clean(catalog).await;
     assert!(!queried.is_listed(catalog).await);
+}
+
+/// A rebuild enters a run's lengths before the queries that pin them.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cleaner_that_wakes_during_a_rebuild_expires_nothing_under_a_running_query() {
+    let fixture = Fixture::start().await;
+    let Fixture { catalog, etcd, .. } = &fixture;
+    let mut service = Service::start(catalog).await;
+    let queried = service.age(LIFE).await.pop().unwrap();
+    etcd.txn(Txn::new().and_then([pin(queried.id, "query", "bob")])).await.unwrap();
+    service.age(LIFE).await;
+
+    let spared = [].into();
+    let mut round = Box::pin(maybe_done(catalog.expire_pasts(KEPT, ROUND, &spared)));
+    take_step(&mut round).await;
+    fixture.restore(Vec::new()).await;
+    assert_rebuilding(&new_node(&fixture)).await;
+    catalog.rebuild().await.unwrap();
+    round.await;
+    queried.assert_whole(catalog).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

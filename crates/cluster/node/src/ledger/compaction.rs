@@ -72,7 +72,7 @@ fn kept_by_object(index: &Index) -> HashMap<&Name, Vec<Place<'_>>> {
     let others = index.places().filter(|place| !is_tombstone(place));
     let subjects = HashSet::<&str>::from_iter(others.map(|place| &*place.line.summary.subject));
     let is_needed = |Place { line, .. }: &Place<'_>| {
-        index.gaps > 0
+        !index.gaps.is_empty()
             || subjects.contains(&*line.summary.subject)
             || line.summary.unix_milliseconds + TOMBSTONE_SECONDS * 1000 > unix_milliseconds()
     };

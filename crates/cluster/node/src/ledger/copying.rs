@@ -47,7 +47,9 @@ impl BulkCopy<'_> {
     pub(crate) async fn verify(mut self) -> Result<(), ApiError> {
         self.flush().await?;
         let after = Contents::read(self.objects).await?;
-        match self.added.iter().find(|summary| !after.covers(summary)) {
+        // A compaction may have dropped those that have expired.
+        let now = crate::queries::unix_milliseconds() / 1000;
+        match self.added.iter().find(|it| !after.covers(it) && !it.has_expired_by(now)) {
             Some(lost) => Err(unavailable(format!("the store lacks its copy of {}", lost.subject))),
             None => Ok(()),
         }
@@ -73,9 +75,7 @@ impl Contents {
     /// Whether the ledger knows as much as this entry, or no longer needs it.
     fn covers(&self, summary: &Summary) -> bool {
         let version_in = |slot| self.0.get(&(summary.subject.clone(), slot));
-        let now = crate::queries::unix_milliseconds() / 1000;
         version_in(summary.stage.slot()) >= Some(&summary.version)
             || version_in(Stage::Tombstone).is_some()
-            || summary.expires_unix_seconds.is_some_and(|expiry| expiry <= now)
     }
 }

@@ -1,6 +1,7 @@
 //! What the ledger holds, and how it is written as text.
 
 use contrail_api::AuditEntry;
+use contrail_etcd::Era;
 use serde::{Deserialize, Serialize};
 
 use crate::queries::{DivisionEntry, JobEntry};
@@ -31,6 +32,9 @@ pub(crate) struct Summary {
     pub(crate) stage: Stage,
     /// Of a subject's entries in one [slot](Stage::slot), only the highest version is kept.
     pub(crate) version: Vec<u64>,
+    /// A query's idempotency key, and the era in which the query was first saved. A rebuild enters every query
+    /// that was acknowledged, so one whose key made another in a later era was not, and is void.
+    pub(crate) request: Option<(String, Era)>,
     /// Orders the entries of one stage as they are entered.
     pub(crate) unix_milliseconds: u64,
     /// When the subject expires without a tombstone.
@@ -83,6 +87,12 @@ impl Entry {
                 ..Summary::default()
             },
         }
+    }
+}
+
+impl Summary {
+    pub(super) fn has_expired_by(&self, unix_seconds: u64) -> bool {
+        self.expires_unix_seconds.is_some_and(|expiry| expiry <= unix_seconds)
     }
 }
 

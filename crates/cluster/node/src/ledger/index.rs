@@ -7,15 +7,17 @@ use futures::{StreamExt, stream};
 
 use super::entry::{Entry, Stage, Summary, sound_lines};
 use super::objects::{Name, Objects};
-use crate::queries::unix_milliseconds;
+use crate::stored::unavailable;
 
 pub(super) const READS_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Index {
     pub(super) objects: BTreeMap<Name, Vec<Line>>,
-    /// On how many of the listed objects the store has failed. Their entries are missing here.
-    pub(super) gaps: usize,
+    /// The listed objects on which the store has failed. Their entries are missing here.
+    pub(super) gaps: Vec<Name>,
+    /// Entries that expire by this time are void. Only a compaction sets it, by two clocks.
+    pub(super) now_unix_seconds: u64,
     /// The rounds of the latest listing that were not read.
     pub(super) unread_rounds: Vec<Name>,
     /// Only for the first listing, since a busy cluster's rounds come and go faster than they can be read.
@@ -47,13 +49,13 @@ impl Index {
             self.objects.retain(|name, _| listed.binary_search(name).is_ok());
             let new = listed.into_iter().filter(|name| !self.objects.contains_key(name));
             let reads_rounds = std::mem::take(&mut self.reads_rounds);
-            let (new, unread_rounds): (Vec<_>, _) =
-                new.partition(|name| reads_rounds || name.process().is_none());
+            let gaps = std::mem::take(&mut self.gaps);
+            let (new, unread_rounds): (Vec<_>, _) = new
+                .partition(|name| reads_rounds || name.process().is_none() || gaps.contains(name));
             self.unread_rounds = unread_rounds;
             let read = async |name| (store.get(&name).await, name);
             let mut reads = stream::iter(new).map(read).buffered(READS_AT_ONCE);
             let mut has_moved = false;
-            self.gaps = 0;
             while let Some((text, name)) = reads.next().await {
                 match text {
                     Ok(text) => {
@@ -63,7 +65,7 @@ impl Index {
                     // One object must not keep all others from etcd. The next refresh tries it again.
                     Err(error) => {
                         tracing::warn!(%error, %name, "cannot read an object of the ledger yet");
-                        self.gaps += 1;
+                        self.gaps.push(name);
                     }
                 }
             }
@@ -71,6 +73,12 @@ impl Index {
                 return Ok(());
             }
         }
+    }
+
+    pub(super) fn check_whole(&self) -> Result<(), ApiError> {
+        let unreadable =
+            |name| Err(unavailable(format!("the store cannot read the object {name}")));
+        self.gaps.first().map_or(Ok(()), unreadable)
     }
 
     pub(super) fn insert(&mut self, name: Name, text: &[u8]) {
@@ -81,15 +89,19 @@ impl Index {
         self.objects.insert(name, sound_lines(text).filter_map(line).collect());
     }
 
-    /// The subjects that have a tombstone, or whose time is over.
+    /// The subjects that have a tombstone, whose time is over, or whose [request](Summary::request) was repeated.
     pub(super) fn expired(&self) -> HashSet<&str> {
-        let now = unix_milliseconds() / 1000;
+        let summaries = || self.places().map(|place| &place.line.summary);
+        let mut latest = HashMap::new();
+        for (key, era) in summaries().flat_map(|summary| &summary.request) {
+            latest.entry(key).and_modify(|latest| *latest = era.max(*latest)).or_insert(era);
+        }
         let has_expired = |summary: &&Summary| {
             summary.stage == Stage::Tombstone
-                || summary.expires_unix_seconds.is_some_and(|expiry| expiry <= now)
+                || summary.has_expired_by(self.now_unix_seconds)
+                || summary.request.as_ref().is_some_and(|(key, era)| era < latest[key])
         };
-        let summaries = self.places().map(|place| &place.line.summary);
-        summaries.filter(has_expired).map(|summary| &*summary.subject).collect()
+        summaries().filter(has_expired).map(|summary| &*summary.subject).collect()
     }
 
     /// The entries that etcd should have.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use contrail_api::ApiError;
 use contrail_catalog::Catalog;
-use contrail_etcd::Etcd;
+use contrail_etcd::{Era, Etcd};
 use contrail_peers::Roster;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
@@ -20,7 +20,7 @@ use super::index::{Index, fetch};
 use super::objects::Name;
 use super::{Entry, Ledger, Summary, shares};
 use crate::audit::AuditLog;
-use crate::queries::{lost_jobs, restore_jobs};
+use crate::queries::{lost_jobs, restore_jobs, unix_milliseconds};
 use crate::stored::unavailable;
 use crate::tokens::{self, Tokens};
 
@@ -30,8 +30,6 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const LISTING_INTERVAL: Duration = Duration::from_secs(4);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(15);
 const FULL_COMPARISON_INTERVAL: Duration = Duration::from_secs(600);
-/// A rebuild goes on without so many objects, which are entered later. If more fail, it waits for the store.
-const UNREADABLE_OBJECTS_MAX: usize = 2;
 /// Bounds the memory that entering takes.
 const BATCH_BYTES: usize = 8 << 20;
 const DIVISIONS_AT_ONCE: usize = 100;
@@ -50,6 +48,8 @@ pub(crate) struct Survey {
     index: Index,
     /// The live entries that etcd has been found to have, or has been given.
     compared: HashSet<Summary>,
+    /// Of the etcd with which they were compared.
+    era: Era,
     /// Set during a rebuild.
     keeps_order: bool,
     has_found_loss: bool,
@@ -61,15 +61,16 @@ impl Keeper {
         tokio::join!(self.keep_merging(), self.keep_house(&roster));
     }
 
-    /// Gives etcd every entry of the store that it lacks.
+    /// Gives etcd every entry of the store that it lacks. Fails if any object cannot be read, since one may hold them all.
     pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
         let mut survey =
             Survey { index: Index::with_rounds(), keeps_order: true, ..Survey::default() };
         survey.index.refresh(&self.ledger.objects).await?;
-        if survey.index.gaps > UNREADABLE_OBJECTS_MAX {
-            return Err(unavailable("the store fails on several objects of the ledger"));
-        }
-        self.compare(&mut survey).await
+        // A listing is no snapshot, so the first may have missed both copies of an entry that moved.
+        survey.index.refresh(&self.ledger.objects).await?;
+        survey.index.check_whole()?;
+        self.compare(&mut survey).await?;
+        survey.index.check_whole()
     }
 
     /// Like [`Keeper::catch_up`], but only for tokens.
@@ -83,11 +84,11 @@ impl Keeper {
 
     /// Compares the entries that are new to `survey` with etcd.
     pub(crate) async fn check_new_entries(&self, survey: &mut Survey) -> Result<(), ApiError> {
-        let standing = self.catalog.check_etcd().await;
-        if let Err(contrail_catalog::Error::Rebuilding(_)) = standing {
+        self.catalog.check_etcd().await.map_err(unavailable)?;
+        let era = self.catalog.believed_era();
+        if std::mem::replace(&mut survey.era, era) != era {
             survey.compared.clear();
         }
-        standing.map_err(unavailable)?;
         survey.index.refresh(&self.ledger.objects).await?;
         if !survey.next_batches().is_empty() {
             self.catalog.leave_mark().await.map_err(unavailable)?;
@@ -99,6 +100,13 @@ impl Keeper {
     /// Compacts the ledger, and counts each user's share of it.
     pub(crate) async fn compact(&self, survey: &mut Survey) -> Result<(), ApiError> {
         survey.index.refresh(&self.ledger.objects).await?;
+        let host_time = unix_milliseconds() / 1000;
+        // A store that takes no writes cannot tell its time, and needs the rest of the compaction most.
+        if survey.index.places().any(|place| place.line.summary.has_expired_by(host_time))
+            && let Ok(now) = self.catalog.earlier_time().await
+        {
+            survey.index.now_unix_seconds = now.as_secs();
+        }
         let outcome = compact(&mut survey.index, &self.ledger.objects).await;
         let live = survey.index.live();
         let summaries = HashSet::<_>::from_iter(live.iter().map(|place| &place.line.summary));

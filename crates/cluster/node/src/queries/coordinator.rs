@@ -490,7 +490,7 @@ impl Coordinator {
 
     /// Waits for the store to take a record that etcd has. If it does not in time, the node goes on trying.
     async fn is_stored(&self, record: &Record) -> bool {
-        let confirm = self.queries.query_store.confirm_records([(self.ownership.id, record)]);
+        let confirm = self.queries.query_store.confirm_own(self.ownership.id, record);
         self.attempt.awaiting_store(confirm).await.is_ok()
     }
 

@@ -1,11 +1,15 @@
 //! The ledger against a real etcd that goes back, and a store in memory.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use contrail_api::{AuditEntry, AuditFilter, AuditedAction, ErrorCode, NewToken, QueryState};
-use contrail_catalog::Catalog;
+use contrail_api::{
+    AuditEntry, AuditFilter, AuditedAction, ErrorCode, IssuedToken, NewToken, QueryState,
+};
+use contrail_catalog::{Catalog, Revocation};
 use contrail_engine::QueryId;
 use contrail_etcd::{Compare, CompareOp, KeyValue, Lease, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
@@ -14,26 +18,27 @@ use contrail_query::{Policy, Query, Range};
 use contrail_recording::RecordingId;
 use contrail_settings::{Durability, SPACE_REPORTS_PREFIX, Secret, SpaceReport};
 use futures::StreamExt;
-use object_store::memory::InMemory;
+use futures::future::{FusedFuture, maybe_done};
 use object_store::{ObjectStore, ObjectStoreExt};
 
-use super::query_store::{Ownership, QueryStore, StoredAnswer, idempotency_key};
+use super::faulty_store::FaultyStore;
+use super::query_store::{Ownership, QueryStore, StoredAnswer, create_done, idempotency_key};
 use super::record::{Job, Question, Record, new_id};
 use super::sinks::Division;
-use super::state::{Outcome, summary_of_no_rows};
+use super::state::{Event, Outcome, summary_of_no_rows};
 use crate::audit::AuditLog;
-use crate::ledger::{Keeper, Ledger, Survey};
+use crate::ledger::{Entry, Keeper, Ledger, Survey};
 use crate::metrics::QueryMetrics;
 use crate::old_spools::OldSpools;
 use crate::sign_on::{Identity, Membership};
 use crate::tokens::Tokens;
-use crate::tokens::tests::{connect, eventually, identity};
+use crate::tokens::tests::{connect, eventually, hold_up_after, identity};
 
 const RECORDING: RecordingId = RecordingId([7; 32]);
 
 struct Node {
     cluster: Arc<TestCluster>,
-    store: Arc<InMemory>,
+    store: Arc<FaultyStore>,
     query_store: QueryStore,
     keeper: Keeper,
 }
@@ -48,14 +53,14 @@ impl Node {
         node
     }
 
-    async fn start(cluster: Arc<TestCluster>, store: Arc<InMemory>) -> Node {
+    async fn start(cluster: Arc<TestCluster>, store: Arc<FaultyStore>) -> Node {
         let (etcd, settings) = (connect(&cluster).await, cluster.node_settings(0).unwrap());
         let catalog = Catalog::new(etcd.clone(), store.clone(), Durability::Vouched);
         let ledger = Ledger::new(store.clone(), PeerId(rand::random()));
         let audit = AuditLog::new("alpha".into(), store.clone(), ledger.clone()).into();
         let tokens = Tokens::new(etcd.clone(), catalog.clone(), ledger.clone(), &settings).into();
         let query_store = QueryStore::new(etcd.clone(), QueryMetrics::default().failed);
-        let query_store = query_store.with_ledger(ledger.clone());
+        let query_store = query_store.with_ledger(ledger.clone(), catalog.clone());
         Node {
             cluster,
             store,
@@ -88,6 +93,39 @@ impl Node {
         self.keeper.etcd.txn(Txn::new().when([is_first]).and_then(changes)).await.unwrap();
     }
 
+    /// Does to etcd what a rebuild does, if it had this snapshot's entries in the ledger.
+    async fn rebuild_as_of(&self, snapshot: &[KeyValue]) {
+        let era = self.keeper.etcd.era().await.unwrap();
+        let mut kept = snapshot.to_vec();
+        kept.retain(|entry| entry.lease() == 0);
+        self.roll_back(&kept).await;
+        self.write(era.next().begin()).await;
+    }
+
+    /// A node whose puts stay out of the store until [`Node::let_in_puts_of`].
+    async fn with_late_puts(&self) -> Node {
+        Node::start(self.cluster.clone(), Arc::default()).await
+    }
+
+    async fn let_in_puts_of(&self, late: &Node) {
+        late.store_and_merge().await;
+        let path = format!("ledger/{:016x}-late", rand::random::<u32>());
+        self.store.put(&path.into(), late.stored().await.concat().into()).await.unwrap();
+    }
+
+    async fn adopt(&self, id: QueryId) -> Ownership {
+        let lease = Lease::hold(&self.keeper.etcd, Duration::from_secs(600)).await.unwrap();
+        let snapshot = self.query_store.read(id).await.unwrap();
+        let (record, me) = (snapshot.record.clone(), Peer { id: PeerId(2), address: "b:1".into() });
+        let revision = self.query_store.take_over(&snapshot, &record, (&me, &lease)).await;
+        Ownership::new(id, record, revision.unwrap().unwrap(), lease)
+    }
+
+    async fn issue(&self, user: &str) -> IssuedToken {
+        let request = NewToken { user: user.into(), ..NewToken::default() };
+        self.keeper.tokens.issue(request, "root").await.unwrap()
+    }
+
     async fn begin(&self, record: Record) -> Ownership {
         let lease = Lease::hold(&self.keeper.etcd, Duration::from_secs(600)).await.unwrap();
         let (id, me) = (new_id(), Peer { id: PeerId(1), address: "alpha:7401".into() });
@@ -98,8 +136,13 @@ impl Node {
     }
 
     async fn ask(&self, key: &str) -> Ownership {
+        self.begin(self.new_query(key).await).await
+    }
+
+    async fn new_query(&self, key: &str) -> Record {
         let job = Job::Query(Question::new(RECORDING, Query::default()));
-        self.begin(Record::new("ann".into(), idempotency_key("ann", key.as_bytes()), job)).await
+        let record = Record::new("ann".into(), idempotency_key("ann", key.as_bytes()), job);
+        Record { first_era: self.keeper.etcd.era().await.ok(), ..record }
     }
 
     async fn answer(&self, query: &Ownership) -> QueryId {
@@ -479,4 +522,150 @@ async fn a_rollback_gives_no_session_its_groups_back_and_hides_none_from_a_revoc
     assert!(!tokens.stops_work(&fay.token.id, "fay", 0).await.unwrap());
     tokens.revoke(&fay.token.id).await.unwrap();
     assert!(tokens.stops_work(&fay.token.id, "fay", 0).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_waits_for_each_object_of_the_ledger_and_needs_no_single_listing_to_be_whole() {
+    let node = Node::of_new_cluster().await;
+    let snapshot = node.snapshot().await;
+    let id = node.answer(&node.ask("key").await).await;
+    node.store_and_merge().await;
+    node.roll_back(&snapshot).await;
+    node.store.fails_reads.store(true, SeqCst);
+    let obstacle = node.keeper.catch_up().await.unwrap_err();
+    assert!(obstacle.message.contains("ledger/"), "{obstacle}");
+
+    node.store.fails_reads.store(false, SeqCst);
+    node.store.empties_next_listing.store(true, SeqCst);
+    node.keeper.catch_up().await.unwrap();
+    assert_eq!(node.state(id).await, Ok(QueryState::Done));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancellation_that_reaches_the_store_after_a_rebuild_undoes_no_end_that_users_have_seen()
+{
+    let node = Node::of_new_cluster().await;
+    let ids = [node.ask("done").await.id, node.ask("promised").await.id];
+    let (snapshot, paused) = (node.snapshot().await, node.with_late_puts().await);
+    for id in ids {
+        paused.cancel(id).await;
+    }
+    node.rebuild_as_of(&snapshot).await;
+    node.answer(&node.adopt(ids[0]).await).await;
+    let running = node.adopt(ids[1]).await;
+    let promised = running.record.after(Event::Promise(summary_of_no_rows())).unwrap();
+    assert!(node.query_store.amend(&running, &promised).await.unwrap());
+    node.store_and_merge().await;
+    node.let_in_puts_of(&paused).await;
+
+    for _ in 0..2 {
+        node.keeper.compact(&mut Survey::default()).await.unwrap();
+        node.keeper.catch_up().await.unwrap();
+        assert_eq!(node.state(ids[0]).await, Ok(QueryState::Done));
+        assert_eq!(node.query_store.read(ids[1]).await.unwrap().record.state, promised.state);
+        node.rebuild_as_of(&snapshot).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_was_paused_through_a_rebuild_shows_no_end_from_before_it() {
+    let node = Node::of_new_cluster().await;
+    let id = node.ask("key").await.id;
+    let snapshot = node.snapshot().await;
+    node.cancel(id).await;
+    let seen = node.query_store.read(id).await.unwrap();
+    node.query_store.confirm_in_ledger(&seen).await.unwrap();
+    node.rebuild_as_of(&snapshot).await;
+    let refusal = node.query_store.confirm_in_ledger(&seen).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Unavailable);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_stays_with_the_acknowledged_query_alone_if_an_earlier_try_reaches_the_store_late() {
+    let node = Node::of_new_cluster().await;
+    let (snapshot, paused) = (node.snapshot().await, node.with_late_puts().await);
+    let earlier_try = paused.answer(&paused.ask("key").await).await;
+    node.rebuild_as_of(&snapshot).await;
+    let acknowledged = node.ask("key").await.id;
+    node.let_in_puts_of(&paused).await;
+    let check = async || {
+        let holder = node.query_store.holder_of(&idempotency_key("ann", b"key")).await;
+        assert_eq!(holder, Ok(Some(acknowledged)));
+        assert_eq!(node.state(earlier_try).await, Err(ErrorCode::UnknownQuery));
+    };
+    // The first node reads no rounds, so it sees only the earlier try.
+    node.keep_house().await;
+    check().await;
+    node.rebuild_as_of(&snapshot).await;
+    node.keeper.catch_up().await.unwrap();
+    check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_that_is_held_up_until_a_rebuild_has_begun_makes_no_second_query() {
+    let node = Node::of_new_cluster().await;
+    let (snapshot, repeat) = (node.snapshot().await, node.new_query("key").await);
+    let repeat = Record { by_administrator: true, ..repeat };
+    let seen = node.query_store.preconditions(&repeat).await.unwrap();
+    node.ask("key").await;
+    node.rebuild_as_of(&snapshot).await;
+
+    assert!(node.query_store.preconditions(&repeat).await.is_err());
+    let lease = Lease::hold(&node.keeper.etcd, Duration::from_secs(600)).await.unwrap();
+    let me = Peer { id: PeerId(1), address: "alpha:7401".into() };
+    assert_eq!(node.query_store.create(new_id(), &repeat, (&me, &lease), &seen).await, Ok(None));
+    let quick = create_done(new_id(), &repeat, None, &seen.claims);
+    assert!(!node.keeper.etcd.txn(quick.txn).await.unwrap().succeeded());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_held_up_at_any_step_of_restoring_tokens_revokes_none() {
+    const REBUILD_KEY: &str = "/contrail/catalog/rebuild";
+    let node = Node::of_new_cluster().await;
+    let (valid, revoked) = (node.issue("ann").await, node.issue("bob").await);
+    node.keeper.tokens.revoke(&revoked.token.id).await.unwrap();
+    let other = Node::start(node.cluster.clone(), node.store.clone()).await;
+    eventually(async || other.keeper.catalog.check_etcd_now().await.is_ok()).await;
+    node.write(TxnOp::put("/contrail/catalog/rebuilder", "", None)).await;
+    for steps in 0.. {
+        node.write(TxnOp::put(REBUILD_KEY, "a recovery", None)).await;
+        node.write(TxnOp::delete(format!("/contrail/tokens/{}", valid.token.id), None)).await;
+        node.write(TxnOp::put(contrail_catalog::TOKENS_VERSION_KEY, "", None)).await;
+        let mut slow = pin!(maybe_done(other.keeper.catch_up_on_tokens()));
+        hold_up_after(steps, slow.as_mut()).await;
+        let has_ended = slow.is_terminated();
+        node.keeper.catch_up().await.unwrap();
+        node.write(TxnOp::delete(REBUILD_KEY, None)).await;
+        slow.await;
+        let is_revoked = node.keeper.catalog.is_revoked(&valid.token.id).await.unwrap();
+        assert!(!is_revoked, "after {steps} steps");
+        if has_ended {
+            break;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_whose_clock_is_ahead_deletes_no_token_and_no_revocation_from_the_store() {
+    const DAY: u64 = 86_400;
+    let node = Node::of_new_cluster().await;
+    let (catalog, id) = (&node.keeper.catalog, node.issue("ann").await.token.id);
+    let expiry = super::unix_milliseconds() / 1000 - 30 * DAY;
+    let rounds = node.stored().await.concat();
+    let mut token = serde_json::json!(Entry::all_in(rounds.as_bytes())[0]);
+    token["token"]["entry"]["token"]["expires_unix_seconds"] = expiry.into();
+    node.keeper.ledger.store(&serde_json::from_value(token).unwrap()).await.unwrap();
+    node.store_and_merge().await;
+    let revocation = Revocation::parse(&format!("{id}.{expiry}.1")).unwrap();
+    catalog.store_revocation(&revocation).await.unwrap();
+    // The helper's length belongs to no folder.
+    node.write(TxnOp::delete(format!("/contrail/catalog/lengths/{RECORDING}/0"), None)).await;
+
+    for (lead_days, are_kept) in [(90, true), (0, false)] {
+        *node.store.host_lead.lock().unwrap() = Duration::from_secs(lead_days * DAY);
+        node.keeper.compact(&mut Survey::default()).await.unwrap();
+        catalog.clean(9).await.unwrap();
+        let has_token = node.stored().await.concat().contains(&id);
+        assert_eq!([has_token, catalog.is_revoked(&id).await.unwrap()], [are_kept; 2]);
+    }
 }

@@ -15,6 +15,8 @@ mod door;
 #[cfg(test)]
 mod door_tests;
 mod failures;
+#[cfg(test)]
+mod faulty_store;
 mod flow_steps;
 mod kept_steps;
 mod key_checks;
@@ -175,7 +177,7 @@ impl Queries {
         let health = parts.health.clone();
         Arc::new(Queries {
             query_store: QueryStore::new(etcd.clone(), metrics.failed.clone())
-                .with_ledger(parts.ledger.clone()),
+                .with_ledger(parts.ledger.clone(), parts.catalog.clone()),
             leases: Leases::new(etcd.clone(), move || health.is_starved()),
             door: Door::default(),
             overflowing_flows: Arc::default(),

@@ -9,7 +9,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use contrail_answers::PartStore;
 use contrail_api::{ApiError, ErrorCode};
@@ -114,8 +114,7 @@ impl Queries {
         if calendar.exists().await? {
             return Ok(());
         }
-        let store_time = self.parts.catalog.store_time().await.map_err(unavailable)?;
-        let now = store_time.min(SystemTime::now()).duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now = self.parts.catalog.earlier_time().await.map_err(unavailable)?;
         calendar.restore(&self.query_store.endings().await?, now.as_millis() as u64).await
     }
 

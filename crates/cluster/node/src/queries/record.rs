@@ -9,6 +9,7 @@ use contrail_api::{
 };
 use contrail_catalog::UploadId;
 use contrail_engine::{Engine, Failure, QueryId, Source};
+use contrail_etcd::Era;
 use contrail_peers::Member;
 use contrail_query::{Policy, Query, Selector};
 use contrail_recording::{Facts, RecordingId};
@@ -51,6 +52,10 @@ pub(super) struct Record {
     pub(super) failures: FailureHistory,
     /// It was answered before it was saved, and has neither parts nor a trace in the store.
     pub(super) is_quick: bool,
+    /// The era of etcd in which it was first saved. Jobs that were saved up to 0.3.0 have none.
+    pub(super) first_era: Option<Era>,
+    /// The era in which it was last taken over or ended.
+    pub(super) last_era: Era,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -107,6 +112,8 @@ impl Record {
             attempts: 0,
             failures: FailureHistory::default(),
             is_quick: false,
+            first_era: None,
+            last_era: Era::default(),
         }
     }
 

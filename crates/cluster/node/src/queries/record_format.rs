@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use contrail_api::{AnswerSummary, ApiError, KeptFrom, LengthCounts, Progress};
 use contrail_catalog::UploadId;
+use contrail_etcd::Era;
 use contrail_query::Query;
 use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,10 @@ pub(super) struct StoredRecord {
     failures: FailureHistory,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     quick: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_era: Option<Era>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_era: Option<Era>,
     /// This and the next two are the [`State`].
     #[serde(default)]
     committed_digest: Option<AnswerSummary>,
@@ -112,6 +117,8 @@ impl From<StoredRecord> for Record {
             attempts: stored.attempts,
             failures: stored.failures,
             is_quick: stored.quick,
+            first_era: stored.first_era,
+            last_era: stored.last_era.unwrap_or_default(),
         }
     }
 }
@@ -151,6 +158,8 @@ impl From<Record> for StoredRecord {
             attempts: record.attempts,
             failures: record.failures,
             quick: record.is_quick,
+            first_era: record.first_era,
+            last_era: Some(record.last_era).filter(|era| *era != Era::default()),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! The reply waits until the store has the job too.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, JobKind, QueryStatus, Token};
 use contrail_catalog::UploadId;
@@ -29,9 +29,6 @@ pub(crate) const COORDINATED_MAX: usize = 192;
 const REFUSES_FROM_COORDINATED: usize = 128;
 /// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
-/// A rebuild refuses requests for two seconds after it has read the ledger. Only a put that takes
-/// longer can be missed by one, and yet be acknowledged.
-const SHORTER_THAN_A_REBUILD: Duration = Duration::from_secs(1);
 /// Spread at random, so that those refused together do not return together.
 const RETRY_AFTER_SECONDS: std::ops::RangeInclusive<u32> = 1..=3;
 
@@ -111,7 +108,8 @@ impl Queries {
     }
 
     fn as_coordinator(&self, new: &Record) -> Record {
-        new.taken_by(self.parts.roster.me()).expect("a new job is running")
+        let taken = new.taken_by(self.parts.roster.me()).expect("a new job is running");
+        Record { first_era: Some(self.parts.catalog.believed_era()), ..taken }
     }
 
     async fn start_query(
@@ -234,7 +232,11 @@ impl Queries {
         outcome: Result<QueryStatus, NotSaved>,
     ) -> Result<QueryStatus, ApiError> {
         match outcome {
-            Ok(status) => self.until_stored(&status).await.map(|()| status),
+            // The job holds no slot and no turn while it waits.
+            Ok(status) => {
+                let ledger = &self.parts.ledger;
+                ledger.until_stored(ledger.flush()).await.map(|()| status)
+            }
             Err(NotSaved::Repeats(earlier)) => self.repeat(earlier, record).await,
             Err(NotSaved::Refused(refusal))
                 if matches!(refusal.code, ErrorCode::Busy | ErrorCode::StoreFull) =>
@@ -252,17 +254,6 @@ impl Queries {
             }
             Err(NotSaved::Refused(refusal)) => Err(refusal),
         }
-    }
-
-    /// For a job that etcd has just taken. It holds no slot and no turn while it waits.
-    async fn until_stored(&self, status: &QueryStatus) -> Result<(), ApiError> {
-        let (ledger, began) = (&self.parts.ledger, Instant::now());
-        ledger.until_stored(ledger.flush()).await?;
-        if began.elapsed() > SHORTER_THAN_A_REBUILD {
-            let id = status.id.parse().expect("a status has a query's ID");
-            self.query_store.read(id).await.map_err(|error| unavailable(error.message))?;
-        }
-        Ok(())
     }
 
     async fn repeat_if_saved(&self, record: &Record) -> Result<Option<QueryStatus>, ApiError> {

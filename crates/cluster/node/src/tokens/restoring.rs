@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use contrail_api::{ApiError, ErrorCode};
 use contrail_catalog::Revocation;
+use contrail_etcd::Txn;
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, PREFIX, TableCopy, Tokens, key};
@@ -98,11 +99,17 @@ impl Tokens {
         }
         match self.catalog.check_etcd_now().await {
             Err(contrail_catalog::Error::Rebuilding(_)) => {
-                self.write(&entry, conditions, Vec::new()).await
+                return self.write(&entry, conditions, Vec::new()).await;
             }
-            Err(error) => Err(unavailable(error)),
-            Ok(()) => self.withdraw(entry, conditions).await.map(drop),
+            outcome => outcome.map_err(unavailable)?,
         }
+        // The copy may be from a rebuild that has entered the token since. A revocation holds whatever its conditions.
+        let is_lacking =
+            Txn::new().when([entry.is_new(), self.catalog.believed_era().is_current()]);
+        if self.etcd.txn(is_lacking).await.map_err(unavailable)?.succeeded() {
+            self.withdraw(entry, conditions).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn set_membership(&self, id: &str, new: &Membership) -> Result<(), ApiError> {

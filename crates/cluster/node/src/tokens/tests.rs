@@ -171,7 +171,7 @@ async fn a_sign_on_that_would_forget_a_token_undoes_no_revocation() {
     }
 }
 
-async fn hold_up_after(mut steps: u32, mut work: Pin<&mut impl Future<Output = ()>>) {
+pub(crate) async fn hold_up_after(mut steps: u32, mut work: Pin<&mut impl Future<Output = ()>>) {
     let hold_up = poll_fn(|context| match steps {
         0 => Poll::Ready(()),
         _ => {

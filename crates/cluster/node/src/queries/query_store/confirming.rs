@@ -6,16 +6,19 @@
 use std::sync::Arc;
 
 use contrail_api::{ApiError, ErrorCode};
+use contrail_catalog::Catalog;
 use contrail_engine::QueryId;
+use contrail_etcd::Era;
 use futures::{StreamExt, stream};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 
 use super::keys::{QUERIES, key};
-use super::restoring::rank;
-use super::{DivisionEntry, JobEntry, QuerySnapshot, QueryStore, StoredAnswer};
+use super::restoring::{Rank, rank};
+use super::{DivisionEntry, JobEntry, QuerySnapshot, QueryStore, StoredAnswer, rebuilt};
 use crate::ledger::{Entry, Ledger, Ticket};
 use crate::queries::record::Record;
+use crate::stored::unavailable;
 
 /// More than the jobs that a cluster keeps by default.
 const TICKETS_MAX: u64 = 50_000;
@@ -24,21 +27,28 @@ const READS_AT_ONCE: usize = 16;
 #[derive(Clone)]
 pub(super) struct JobLedger {
     ledger: Arc<Ledger>,
+    catalog: Catalog,
     /// Of what this node has added.
     tickets: Cache<(QueryId, Fact), Ticket>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
 enum Fact {
-    Rank([u64; 4]),
+    Rank(Rank),
     Division,
 }
 
 impl JobLedger {
-    pub(super) fn new(ledger: Arc<Ledger>) -> JobLedger {
+    pub(super) fn new(ledger: Arc<Ledger>, catalog: Catalog) -> JobLedger {
         let tickets =
             Cache::builder().max_capacity(TICKETS_MAX).eviction_policy(EvictionPolicy::lru());
-        JobLedger { ledger, tickets: tickets.build() }
+        JobLedger { ledger, catalog, tickets: tickets.build() }
+    }
+
+    /// Call it after a put. A rebuild that began before the put may have missed it, and then the job goes on without it.
+    async fn check_era(&self, era: Era) -> Result<(), ApiError> {
+        self.catalog.check_etcd().await.map_err(unavailable)?;
+        if self.catalog.believed_era() == era { Ok(()) } else { Err(rebuilt()) }
     }
 
     /// The ticket of an entry that says as much, or else that of a new one.
@@ -69,7 +79,7 @@ impl QueryStore {
         record: &Record,
         stored: Option<&StoredAnswer>,
     ) {
-        let Some(JobLedger { ledger, tickets }) = &self.ledger else { return };
+        let Some(JobLedger { ledger, tickets, .. }) = &self.ledger else { return };
         let (index, packed_bytes) = stored.map_or((&[][..], 0), |it| (&it.index, it.packed_bytes));
         let entry = Entry::Job(JobEntry::new(id, record, index, packed_bytes).into());
         tickets.insert((id, Fact::Rank(rank(record))), ledger.add_and_charge(&entry));
@@ -81,10 +91,22 @@ impl QueryStore {
         saved: &QuerySnapshot,
     ) -> Result<(), ApiError> {
         let Some(jobs) = &self.ledger else { return Ok(()) };
-        jobs.ledger.until_stored(jobs.add_snapshot(saved)?).await
+        jobs.ledger.until_stored(jobs.add_snapshot(saved)?).await?;
+        jobs.check_era(saved.era()).await
     }
 
-    /// The same for records that come without their answers.
+    /// The same for a record that the job's coordinator has just saved.
+    pub(in crate::queries) async fn confirm_own(
+        &self,
+        id: QueryId,
+        record: &Record,
+    ) -> Result<(), ApiError> {
+        let Some(jobs) = &self.ledger else { return Ok(()) };
+        self.confirm_records([(id, record)]).await?;
+        jobs.check_era(record.last_era).await
+    }
+
+    /// For records that come without their answers. The caller checks that etcd has not been rebuilt meanwhile.
     pub(in crate::queries) async fn confirm_records<'a>(
         &self,
         records: impl IntoIterator<Item = (QueryId, &'a Record)>,

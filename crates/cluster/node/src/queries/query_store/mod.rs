@@ -17,10 +17,11 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use contrail_api::{ApiError, ErrorCode};
-use contrail_catalog::UploadId;
+use contrail_catalog::{Catalog, UploadId};
 use contrail_engine::QueryId;
 use contrail_etcd::{
-    Compare, CompareOp, Etcd, GetOptions, KeyValue, Lease, LeaseId, Txn, TxnOp, TxnResponse, reads,
+    Compare, CompareOp, Era, Etcd, GetOptions, KeyValue, Lease, LeaseId, Txn, TxnOp, TxnResponse,
+    reads,
 };
 use contrail_peers::Peer;
 use contrail_query::Policy;
@@ -126,8 +127,8 @@ impl QueryStore {
         QueryStore { etcd, failed, ledger: None }
     }
 
-    pub(super) fn with_ledger(self, ledger: Arc<Ledger>) -> QueryStore {
-        QueryStore { ledger: Some(JobLedger::new(ledger)), ..self }
+    pub(super) fn with_ledger(self, ledger: Arc<Ledger>, catalog: Catalog) -> QueryStore {
+        QueryStore { ledger: Some(JobLedger::new(ledger, catalog)), ..self }
     }
 
     pub(super) async fn read(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
@@ -255,6 +256,7 @@ impl QueryStore {
         }
     }
 
+    /// Fails for a job whose request began in an earlier era, since a rebuild may not have entered its key yet.
     pub(super) async fn preconditions(&self, record: &Record) -> Result<Preconditions, ApiError> {
         let gets = [
             TxnOp::get(record.idempotency_key.as_str(), None),
@@ -262,6 +264,9 @@ impl QueryStore {
             contrail_catalog::get_claims(record.recording(), QUERY_CLAIMS_MAX),
         ];
         let response = self.txn(Txn::new().and_then(gets)).await?;
+        if record.first_era.is_some_and(|era| era != Era::of(response.revision())) {
+            return Err(rebuilt());
+        }
         let [key_entry, running, claims] = found(&response);
         let earlier = match record.job {
             Job::Link(_) => self.link_if_running(key_entry.first()).await?,
@@ -334,6 +339,7 @@ impl QueryStore {
             Compare::create_revision(key(QUERIES, id), CompareOp::Equal, 0),
             contrail_catalog::exists(record.recording()),
         ];
+        conditions.extend(record.first_era.map(Era::is_current));
         if !record.by_administrator {
             conditions.push(has_started_nothing(&record.user, seen.revision));
         }
@@ -493,6 +499,7 @@ impl QueryStore {
         snapshot: &QuerySnapshot,
         record: &Record,
     ) -> Result<bool, ApiError> {
+        let record = &Record { last_era: snapshot.era(), ..record.clone() };
         let changes = match record.state.needs_coordinator() {
             true => disown(snapshot.id, record),
             false => end(snapshot.id, record),
@@ -559,6 +566,10 @@ impl QuerySnapshot {
         QuerySnapshot { id, record, record_revision: revision, owner: None, index, has_mark: false }
     }
 
+    fn era(&self) -> Era {
+        Era::of(self.record_revision)
+    }
+
     /// Every change of owner writes the record too, so its revision stands for both.
     fn unchanged(&self) -> Vec<Compare> {
         vec![Compare::mod_revision(key(QUERIES, self.id), CompareOp::Equal, self.record_revision)]
@@ -567,6 +578,10 @@ impl QuerySnapshot {
 
 pub(crate) fn unknown_query(id: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::UnknownQuery, format!("there is no query {id}, or it has expired"))
+}
+
+fn rebuilt() -> ApiError {
+    unavailable("etcd was rebuilt during the request")
 }
 
 fn fence(ownership: &Ownership) -> Compare {
@@ -586,6 +601,7 @@ pub(super) fn create_done(
     let checked = &claims.folders[..claims.folders.len().min(CHECKED_CLAIMS_MAX)];
     let mut conditions = contrail_catalog::has_claims(record.recording(), checked, claims.revision);
     conditions.push(Compare::version(idempotency_key, CompareOp::Equal, 0));
+    conditions.extend(record.first_era.map(Era::is_current));
     let mut changes = vec![
         TxnOp::put(key(QUERIES, id), encoded, None),
         TxnOp::put(idempotency_key, encode(&id.to_string()), None),

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
-use contrail_etcd::Lease;
+use contrail_etcd::{Era, Lease};
 use contrail_peers::Peer;
 
 use super::QueryStore;
@@ -32,6 +32,7 @@ impl Ownership {
         lease: Lease,
     ) -> Self {
         let key = Mutex::new(OwnersKey { revision, lease: lease.into() });
+        let record = Record { last_era: Era::of(revision), ..record };
         Ownership { id, record, first_revision: revision, key }
     }
 
@@ -55,7 +56,7 @@ impl QueryStore {
     }
 
     /// Writes a lapsed key again, under `new_lease`. False if there is a key, or if the job has been
-    /// taken, cancelled or ended since the ownership began.
+    /// taken, cancelled or ended since the ownership began, or etcd has been rebuilt.
     pub(in crate::queries) async fn regain(
         &self,
         ownership: &Ownership,
@@ -69,7 +70,7 @@ impl QueryStore {
         let saved = &snapshot.record;
         let is_ours =
             saved.attempts == ownership.record.attempts && saved.failures.holder() == Some(me.id);
-        if snapshot.owner.is_some() || !is_ours {
+        if snapshot.owner.is_some() || !is_ours || snapshot.era() != ownership.record.last_era {
             return Ok(false);
         }
         let lease = new_lease.await?;

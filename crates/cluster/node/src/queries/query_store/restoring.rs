@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
-use contrail_etcd::{Compare, CompareOp, Etcd, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Era, Etcd, Txn, TxnOp};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ use crate::stored::{decode, encode, unavailable};
 /// So many reads of [`RECORDS_PER_READ`] records are under way at once.
 const READS_AT_ONCE: usize = 4;
 const JOBS_AT_ONCE: usize = 100;
+
+pub(super) type Rank = (Era, [u64; 4]);
 
 /// A job as one change left it.
 #[derive(Serialize, Deserialize)]
@@ -110,15 +112,23 @@ impl JobEntry {
 
     pub(crate) fn summary(&self) -> Summary {
         let (record, (stage, unix_milliseconds)) = (&self.record, self.place_in_order());
+        let (era, progress) = rank(record);
         let completeness = [self.index.is_some().into(), self.packed_bytes];
         Summary {
             subject: self.key(),
             stage,
-            version: [&rank(record)[..], &completeness].concat(),
+            version: [&[era.revision(0) as u64], &progress[..], &completeness].concat(),
+            request: self.request(),
             unix_milliseconds,
             expires_unix_seconds: None,
             payer: (!record.by_administrator).then(|| record.user.clone()),
         }
+    }
+
+    /// Many links of one graph have the same key, one after another.
+    fn request(&self) -> Option<(String, Era)> {
+        let era = self.record.job.question().and(self.record.first_era)?;
+        Some((self.record.idempotency_key.clone(), era))
     }
 
     fn place_in_order(&self) -> (Stage, u64) {
@@ -197,7 +207,7 @@ impl QueryStore {
     }
 
     async fn restore(&self, entry: &JobEntry) -> Result<(), ApiError> {
-        for _ in 0..CONFLICTS_MAX {
+        for conflicts in 0..CONFLICTS_MAX {
             let revision = match self.read(entry.id).await {
                 Ok(saved) if rank(&saved.record) >= rank(&entry.record) => return Ok(()),
                 Ok(saved) if has_replaced_answer(&saved, entry) => return Ok(()),
@@ -207,14 +217,28 @@ impl QueryStore {
                 Err(error) if error.code == ErrorCode::Internal => return Ok(()),
                 Err(error) => return Err(error),
             };
-            let unchanged = Compare::mod_revision(entry.key(), CompareOp::Equal, revision);
-            let restore = Txn::new().when([unchanged]).and_then(self.changes_for(entry).await?);
+            let mut conditions =
+                vec![Compare::mod_revision(entry.key(), CompareOp::Equal, revision)];
+            if let Some((key, era)) = entry.request().filter(|_| revision == 0) {
+                // The key is nearly always free, so its holder is read only after a conflict.
+                if conflicts == 0 {
+                    conditions.push(Compare::version(key, CompareOp::Equal, 0));
+                } else if self.first_era_of_holder(&key).await? > Some(era) {
+                    return Ok(());
+                }
+            }
+            let restore = Txn::new().when(conditions).and_then(self.changes_for(entry).await?);
             if self.txn(restore).await?.succeeded() {
                 tracing::debug!(query = %entry.id, "entered again what etcd had lost of a job");
                 return Ok(());
             }
         }
         Err(contended())
+    }
+
+    async fn first_era_of_holder(&self, idempotency_key: &str) -> Result<Option<Era>, ApiError> {
+        let Some(holder) = self.holder_of(idempotency_key).await? else { return Ok(None) };
+        Ok(self.read_records(&[holder]).await?.pop().and_then(|saved| saved.record.first_era))
     }
 
     async fn changes_for(&self, entry: &JobEntry) -> Result<Vec<TxnOp>, ApiError> {
@@ -246,13 +270,18 @@ impl QueryStore {
     }
 }
 
-/// It never falls while etcd loses nothing. Of two endings the earlier holds, since users may have seen it.
-pub(super) fn rank(record: &Record) -> [u64; 4] {
+/// How far a job has come. It never falls while etcd loses nothing.
+///
+/// A rebuild enters every end that users have seen. So if a later era has another end, nobody saw the earlier
+/// era's. Two ends within one era come from a rollback that nobody noticed, and users may have seen the first.
+pub(super) fn rank(record: &Record) -> Rank {
     let state = &record.state;
     let [earliness, attempts, is_at_rest] = state.ending().map_or([0; 3], |ending| {
         [!ending.unix_milliseconds, record.attempts.into(), (!state.needs_coordinator()).into()]
     });
-    [earliness, attempts, is_at_rest, state.told_answer().is_some().into()]
+    let is_told = state.told_answer().is_some();
+    let era = if is_told || state.has_ended() { record.last_era } else { Era::default() };
+    (era, [earliness, attempts, is_at_rest, is_told.into()])
 }
 
 /// A query that has run again has the same answer, and has deleted the parts that the entry names.
