@@ -147,7 +147,10 @@ pub(crate) fn times_of_unopened(folder: &Path) -> Range {
 
 /// If the folder's run is idle, this waits for its pulse to pass `needed`. A busy run's next length
 /// may be half a minute away.
-async fn open_folder(path: &Path, needed: u64) -> anyhow::Result<(Recording, KnownSpan)> {
+pub(crate) async fn open_folder(
+    path: &Path,
+    needed: u64,
+) -> anyhow::Result<(Recording, KnownSpan)> {
     let recording = match Recording::open_folder(path) {
         Err(Error::Missing) => return Err(anyhow!(Newcomer::PROBLEM)),
         opened => opened?,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use contrail_api::{KeptFrom, KnownSpan, RecordingFilter, RunFacts, SavedRecording};
+use contrail_api::{KeptFrom, KnownSpan, Moment, RecordingFilter, RunFacts, SavedRecording};
 use contrail_client::Client;
 use contrail_machine::Time;
 use contrail_query::{Query, Row, canonical_text, sets};
@@ -72,6 +72,28 @@ impl Target {
         };
         let none = || anyhow!("no recording fits {}, so nothing was searched", self.as_typed());
         if runs.is_empty() { Err(bad_input(none())) } else { Ok((runs, now)) }
+    }
+
+    /// Waits for a live run to save the present, and returns that time if it knows it. Call it before the
+    /// recording is opened, since that chooses its length.
+    pub(crate) async fn await_present(
+        &self,
+        (from, to): (Option<Moment>, Option<Moment>),
+    ) -> anyhow::Result<Option<u64>> {
+        let Ok(filter) = RecordingFilter::of_runs(Some(self.as_typed()), None, from, to) else {
+            return Ok(None);
+        };
+        Ok(match self.client().await? {
+            Some(client) => {
+                let found = many::on_cluster(client, &filter).await?;
+                Some(found.1).filter(|_| !found.0.is_empty())
+            }
+            None => {
+                let now = contrail_api::unix_nanoseconds().min(filter.times().last);
+                // Opening the folder again reports a failure, with the usual advice.
+                many::open_folder(&self.recording, now).await.ok().map(|_| now)
+            }
+        })
     }
 
     pub(crate) async fn open(&self) -> anyhow::Result<Recording> {

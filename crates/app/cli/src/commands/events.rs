@@ -127,6 +127,9 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if !expect.is_empty() {
         return Err(bad_input(anyhow!("--expect needs a pattern of names, such as 'shop-*'")));
     }
+    // A plain listing makes no claim that something is absent, so it neither waits nor fails.
+    let is_search = !wanted.search.is_empty();
+    let present = if is_search { target.await_present(wanted.filter.times()).await? } else { None };
     let recording = target.open().await?;
     for (side, numbers) in sides {
         if let Some(expiry) = numbers.and_then(|it| recording.start().expiry_of(side, it.last)) {
@@ -136,7 +139,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let term = wanted.filter.term(&recording).await?;
     // Only a folder's recorder shares this machine's clock.
     let now = if target.on_cluster().await?.is_some() { u64::MAX } else { asked_at };
-    let gaps = target.known_span().await?.gaps_in(until(now, term.time));
+    let gaps = target.known_span().await?.gaps_in(until(present.unwrap_or(now), term.time));
     if !gaps.is_empty() {
         say!("The run {gaps}.");
     }
@@ -148,9 +151,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     printer.end(&keys)?;
     check_peers_known(printer.unknown_peers)?;
-    // A plain listing makes no claim that something is absent.
     ensure!(
-        gaps.is_empty() || wanted.search.is_empty(),
+        gaps.is_empty() || !is_search,
         "the run lacks a part of the wanted time; ask again later, or leave it out with --from or --to"
     );
     Ok(())

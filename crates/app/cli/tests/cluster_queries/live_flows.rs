@@ -70,12 +70,21 @@ async fn nothing_is_complete_while_a_backend_is_cut_off_or_after_its_disk_has_fi
     services.fetch("VG0", &mut planted).await;
     assert_eq!(services.judge("shop", &planted).await, [Some(false); 2]);
     let client = &services.site.as_ref().unwrap().client;
+    // The name may mean the replica by now, which goes on saving.
+    let runs = client.recordings().await.unwrap().into_iter();
+    let cut_off =
+        runs.filter(|run| run.name.starts_with("backend")).min_by_key(|run| run.started());
+    let cut_off = cut_off.unwrap().freshest().id;
     let lacks_time = async |to: u64| {
         let page: Value =
-            json(client, &format!("/v1/recordings/backend/events?to={to}&matches=absent")).await;
+            json(client, &format!("/v1/recordings/{cut_off}/events?to={to}&matches=absent")).await;
         page["unsaved_after"].is_string()
     };
-    assert!(lacks_time(unix_nanoseconds()).await && !lacks_time(planted_at).await);
+    assert!(lacks_time(unix_nanoseconds()).await);
+    assert!(!lacks_time(planted_at).await);
+    // A search of a run that goes on saving waits for that, and so lacks nothing.
+    let search = services.command("events shop --contains absent").output().await.unwrap();
+    assert!(search.status.success(), "{search:?}");
     proxy.is_cut.send_replace(false);
     services.await_complete("shop", &planted).await;
 
