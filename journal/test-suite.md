@@ -171,6 +171,12 @@ Once the clusters were cheap, the sum of CPU time set the length of the run, and
 - **CI builds without line tables.** That saves a tenth: the catalog's crate took 69 s of CPU against 77, and the benchmarks' took 126 against 141.
   `opt-level = 1` saved another 12 to 13%, and was not taken, since the tests would then time slower code. Without any optimization the node, the command and their tests build several times faster, but the tests of timing and of huge answers need it.
 
+### The three lanes failed their first whole run
+
+It took 1,056 s, beside one other test cluster, with the load near 900 and no core idle. Eight tests failed, and three of those only because of the load: Ceph's gateways stalled for over a minute,
+a worker was left out of a query, and an executor's memory was measured too late. **Priorities were a wrong guess.** A quarter of all time went to the kernel, and the clusters starved though the other lanes had
+a lower priority. The lanes took 809, 787 and 758 s, for 7,500, 2,600 and 3,500 s of CPU. So the clusters again run after all other tests. The linters still run beside the build.
+
 ### Faults that land by luck
 
 `until_a_fault_strikes` repeats a trial whose fault came after the query's end, and checks the answer of every trial. A pause point would have to hold a replay inside an executor. The scheduler rightly moves a replay that stands still,
