@@ -87,7 +87,7 @@ tests:
           - exp_labels: { role: monitor, severity: critical }
             exp_annotations:
               summary: Half or more of the processes with the role monitor are not ready.
-              runbook: most etcd members or monitors are down; all hosts lose power
+              runbook: most etcd members are down; most monitors are down; all hosts lose power
 
   - name: a member that the guard holds back
     interval: 1m
@@ -103,7 +103,7 @@ tests:
           - exp_labels: { name: etcd-0, role: etcd, severity: critical }
             exp_annotations:
               summary: etcd-0 waits for other members. `contrail cluster status` says for which.
-              runbook: it returns, on any disk; most etcd members or monitors are down
+              runbook: it returns, on any disk; most etcd members are down; most monitors are down
 
   - name: an etcd member that is cut off, and then dies
     interval: 1m
@@ -118,7 +118,7 @@ tests:
           - exp_labels: { job: contrail-etcd, instance: a, severity: critical }
             exp_annotations:
               summary: The etcd member at a has no leader.
-              runbook: the network splits; most etcd members or monitors are down
+              runbook: the network splits; most etcd members are down
       - { alertname: ContrailEtcdMemberDown, eval_time: 11m, exp_alerts: [] }
       - alertname: ContrailEtcdMemberDown
         eval_time: 15m

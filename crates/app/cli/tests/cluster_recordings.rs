@@ -159,7 +159,11 @@ async fn transfers_survive_faults_and_an_acknowledgement_means_three_copies() {
     };
     let says_why = matches!(&error, Error::Unreachable(why) if why.contains("storage machines"));
     assert!(says_why, "{error}");
-    let saved = client.recordings().await.unwrap();
+    // A list is audited, and so needs the store.
+    for host in ["storage-0", "storage-1", "storage-3"] {
+        cluster.start(host).unwrap();
+    }
+    let saved = patient.recordings().await.unwrap();
     assert!(saved.len() == 7 && saved.iter().all(|recording| recording.name != "refused"));
 }
 

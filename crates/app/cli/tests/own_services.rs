@@ -62,8 +62,8 @@ async fn a_full_etcd_is_reported_at_once_and_nodes_recover_when_it_has_room() {
     assert!(start.elapsed() < PROMPTLY);
     assert_eq!(get("/readyz").await.status(), StatusCode::INSUFFICIENT_STORAGE);
     assert!(get("/metrics").await.text().await.unwrap().contains("\ncontrail_etcd_full 1\n"));
-    // A read needs room for its entry in the audit log.
-    folder.fails("CONTRAIL_CLUSTER=client.toml contrail queries", 1, &["etcd is full"]);
+    // A read goes on, since its entry in the audit log is in the store.
+    folder.ok("CONTRAIL_CLUSTER=client.toml contrail queries");
     assert!(start.elapsed() < PROMPTLY);
 
     set_alarm(&mut etcd, AlarmAction::Deactivate).await;

@@ -52,7 +52,9 @@ fn a_variable_has_no_value_at_a_time_that_has_expired_or_is_not_saved() {
     folder.fails(&format!("{ask} 00:00:03"), 2, &["has expired before"]);
     folder.fails(&format!("{ask} 00:09:00"), 2, &["saved only up to 1970-01-01T00:08:20"]);
     folder.fails("contrail events rec --inputs 1", 2, &["input 1 has expired"]);
-    let found = folder.json("contrail events rec --contains absent --json");
+    let search = "contrail events rec --contains absent --json";
+    let found: serde_json::Value =
+        serde_json::from_str(&folder.fails(search, 1, &["lacks a part of the wanted"])).unwrap();
     assert!(found["kept_from"].is_object() && found["expired_before"].is_string(), "{found}");
 }
 
