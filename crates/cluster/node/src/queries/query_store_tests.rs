@@ -11,7 +11,7 @@ use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Peer, PeerId};
 use contrail_query::{Policy, Query, Range};
 use contrail_recording::RecordingId;
-use futures::future::try_join_all;
+use futures::future::{FusedFuture, maybe_done, try_join_all};
 
 use super::across::SavedAcross;
 use super::calendar::Calendar;
@@ -23,6 +23,7 @@ use super::record::{Job, Question, Record, new_id};
 use super::saves::{Save, Saves};
 use super::state::Outcome;
 use super::submit::NotSaved;
+use crate::tokens::tests::hold_up_after;
 
 const RECORDING: RecordingId = RecordingId([7; 32]);
 
@@ -250,6 +251,20 @@ async fn an_owner_regains_a_lapsed_key_unless_its_job_has_been_taken_or_cancelle
     assert!(regains(&first).await);
     assert_eq!(query_store.take_over(&seen, &seen.record, (me, &rival)).await, Ok(None));
     assert!(bench.finish(&first).await && !regains(&first).await);
+
+    // A coordinator stops watching its ownership when its work ends, which may be at any step of this.
+    for steps in 0.. {
+        let (_, ownership) = lapsed(&format!("user-{steps}")).await;
+        let mut interrupted = Box::pin(maybe_done(regains(&ownership)));
+        hold_up_after(steps, interrupted.as_mut()).await;
+        if interrupted.is_terminated() {
+            break;
+        }
+        // A write that is on its way gets there first.
+        bench.lease().await;
+        drop(interrupted);
+        assert!(regains(&ownership).await && bench.finish(&ownership).await, "after {steps} steps");
+    }
 
     let (seen, cancelled) = lapsed("bob").await;
     query_store.overrule(&seen, &seen.record.cancelled_by("bob", None).unwrap()).await.unwrap();

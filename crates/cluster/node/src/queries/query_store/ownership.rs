@@ -5,10 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
-use contrail_etcd::{Era, Lease};
+use contrail_etcd::{Compare, CompareOp, Era, Lease};
 use contrail_peers::Peer;
 
 use super::QueryStore;
+use super::keys::{OWNERS, key};
 use crate::queries::record::Record;
 
 pub(in crate::queries) struct Ownership {
@@ -17,6 +18,8 @@ pub(in crate::queries) struct Ownership {
     /// At which the attempt began.
     pub(in crate::queries) first_revision: i64,
     key: Mutex<OwnersKey>,
+    /// The lease of a write of the key whose outcome is not known, as when its caller stopped waiting.
+    next_lease: Mutex<Option<Arc<Lease>>>,
 }
 
 struct OwnersKey {
@@ -33,7 +36,7 @@ impl Ownership {
     ) -> Self {
         let key = Mutex::new(OwnersKey { revision, lease: lease.into() });
         let record = Record { last_era: Era::of(revision), ..record };
-        Ownership { id, record, first_revision: revision, key }
+        Ownership { id, record, first_revision: revision, key, next_lease: Mutex::default() }
     }
 
     /// That of the owner's key, by which its writes are fenced.
@@ -55,7 +58,7 @@ impl QueryStore {
         Ok(owner.is_some_and(|owner| owner.revision == ownership.revision()))
     }
 
-    /// Writes a lapsed key again, under `new_lease`. False if there is a key, or if the job has been
+    /// Writes a lapsed key again, under `new_lease`. False if there is another key, or if the job has been
     /// taken, cancelled or ended since the ownership began, or etcd has been rebuilt.
     pub(in crate::queries) async fn regain(
         &self,
@@ -70,13 +73,22 @@ impl QueryStore {
         let saved = &snapshot.record;
         let is_ours =
             saved.attempts == ownership.record.attempts && saved.failures.holder() == Some(me.id);
-        if snapshot.owner.is_some() || !is_ours || snapshot.era() != ownership.record.last_era {
+        let tried = ownership.next_lease.lock().unwrap().clone().filter(|it| !it.has_expired());
+        let is_anothers = snapshot.owner.is_some() && tried.is_none();
+        if is_anothers || !is_ours || snapshot.era() != ownership.record.last_era {
             return Ok(false);
         }
-        let lease = new_lease.await?;
-        let taken = self.take(ownership.id, saved, (me, &lease), snapshot.unchanged(), Vec::new());
-        let Some(revision) = taken.await? else { return Ok(false) };
-        *ownership.key.lock().unwrap() = OwnersKey { revision, lease: lease.into() };
+        let lease = match tried {
+            Some(lease) => lease,
+            None => Arc::new(new_lease.await?),
+        };
+        *ownership.next_lease.lock().unwrap() = Some(lease.clone());
+        let has_no_owner = Compare::version(key(OWNERS, ownership.id), CompareOp::Equal, 0);
+        let conditions = [snapshot.unchanged(), vec![has_no_owner]].concat();
+        let taken = self.take(ownership.id, saved, (me, &lease), conditions, Vec::new()).await?;
+        *ownership.next_lease.lock().unwrap() = None;
+        let Some(revision) = taken else { return Ok(false) };
+        *ownership.key.lock().unwrap() = OwnersKey { revision, lease };
         tracing::info!("the lease had lapsed, and no other node has come; going on");
         Ok(true)
     }
