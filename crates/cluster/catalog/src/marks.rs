@@ -280,7 +280,12 @@ impl Catalog {
         let Some(last) = old.last() else { return Ok(()) };
         // An etcd that still has this mark as it was has lost none before it.
         let has_last = Compare::mod_revision(last.key(), CompareOp::Equal, last.mod_revision());
-        if !self.change([has_last], [put(HORIZON_KEY, &last.mod_revision())]).await? {
+        // The last may be one that was spared before, or another cleaner may have come further.
+        let found = self.etcd.get(HORIZON_KEY).await?;
+        let horizon = found.iter().flat_map(KeyValue::json).fold(last.mod_revision(), i64::max);
+        let revision = found.map_or(0, |found| found.mod_revision());
+        let unchanged = Compare::mod_revision(HORIZON_KEY, CompareOp::Equal, revision);
+        if !self.change([has_last, unchanged], [put(HORIZON_KEY, &horizon)]).await? {
             return Ok(());
         }
         let stored = self.stored_marks().await?;

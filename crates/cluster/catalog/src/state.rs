@@ -272,6 +272,8 @@ impl Catalog {
                 }
             }
         }
+        // etcd's own order only breaks ties, since a rebuild changes it.
+        claims.sort_by_key(|(entry, _)| entry.label.uploaded_unix_seconds);
         Ok(claims)
     }
 

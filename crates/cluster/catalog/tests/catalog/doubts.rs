@@ -95,6 +95,27 @@ async fn a_mark_that_reaches_the_store_late_is_no_loss() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_old_mark_that_the_store_keeps_makes_no_loss_of_a_later_one_that_was_dropped() {
+    let fixture = migrated().await;
+    let (catalog, store) = (fixture.catalog.clone().with_marks_kept(10), &fixture.store);
+    catalog.leave_mark().await.unwrap();
+    let marks = store.list(Some(&"marks".into())).map_ok(|mark| mark.location);
+    let marks: Vec<_> = marks.try_collect().await.unwrap();
+    let (kept, dropped) = (&marks[0], marks.last().unwrap());
+    for _ in 0..30 {
+        catalog.leave_mark().await.unwrap();
+    }
+    verdict(&new_node(&fixture)).await.unwrap();
+    eventually(async || store.head(dropped).await.is_err()).await;
+    store.put(kept, PutPayload::new()).await.unwrap();
+    for _ in 0..2 {
+        catalog.clean(9).await.unwrap();
+    }
+    store.put(dropped, PutPayload::new()).await.unwrap();
+    verdict(&new_node(&fixture)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_etcd_that_restarts_from_its_disks_is_emptied() {
     let cluster = tokio::task::block_in_place(|| TestCluster::with_roles(0, &[])).unwrap();
     let ((member, etcd), store) = (LoneEtcd::start(&cluster).await, Arc::new(Hesitant::default()));
@@ -202,6 +223,18 @@ async fn a_rebuild_reads_the_ledger_only_once_no_node_acknowledges_by_the_lost_e
         () = fixture.catalog.keep_rebuilding_with(&read_ledger) => unreachable!("it never returns"),
         verdict = verdicts.recv() => assert!(verdict.unwrap().is_err()),
     }
+}
+
+/// A rebuild goes by the folders' random IDs, and in parallel.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_claims_on_a_recording_keep_their_order_through_a_rebuild() {
+    let (fixture, sample, mut claims) = (migrated().await, Sample::new(1), Vec::new());
+    for owner in ["ada", "bob", "cy", "dee", "eve"] {
+        claims.push(sample.claim(&fixture.catalog, owner, owner).await.unwrap());
+        sleep(Duration::from_secs(1)).await;
+    }
+    lose_and_rebuild(&fixture).await;
+    assert_eq!(fixture.catalog.claims_on(sample.id).await.unwrap(), claims);
 }
 
 #[tokio::test(flavor = "multi_thread")]
