@@ -91,7 +91,7 @@ The problems that they describe are still real.
 - [Starting a cluster](starting-a-cluster.md)
 - [What the launcher can destroy, and on what proof](destructive-commands.md)
 - [The rejoin guard](rejoin-guard.md), and [the guard on a starved machine](starved-guard.md)
-- [The supervisors discard an etcd that is in doubt](discarding-etcd.md)
+- [The supervisors discard an etcd that is in doubt](discarding-etcd.md), and [what a tester then found in the rebuild](bugs/0.3.0/testing-the-rebuild.md)
 - [A store of many hosts that start at once, or starve](crowded-store.md)
 - [Upgrades, pools, and Ceph without its manager](deploying.md)
 - [Programs of earlier releases](programs-of-earlier-releases.md)
