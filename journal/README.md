@@ -59,6 +59,7 @@ The problems that they describe are still real.
 - [Explaining a flow](explain.md), [doing so from the linked graph](linked-explanations.md), and [interpreting only slices](explaining-in-slices.md)
 - [Look-ups, the state and branches](questions.md), and [answering those from the graph](questions-from-the-graph.md)
 - [`--field`: every possible value, or the user's framing](field-framing.md), and [what a tester then found in fields, flows and tables](bugs/0.3.0/fields-and-flows-tested.md)
+- [Answers that hid a part, and tables that their readers changed](bugs/0.3.0/answers-that-hid-a-part.md)
 
 ## Recordings and the store
 

@@ -51,4 +51,5 @@ It used to take a backup that names no cluster only into an etcd that had lost i
 
 `bad_sectors.rs`, `flipped_keys.rs` and the unit tests of the damage checks pinned the repairs. `disposable.rs` and `operating.rs` now test what users were promised, under random damage anywhere in a member's files.
 The tests of `backup`, and of the order and refusals of the old `restore`, went with that code. Real backups of all three earlier releases are restored in their place.
+`tokens_and_queries_come_back_from_a_backup_after_every_disk_of_etcd_is_lost` became the last round of the blackout test in `operating.rs`, with the same loss and no backup.
 The planted bug that turned the guard off can no longer lose anything, so one that skips the ledger in a rebuild replaces it.

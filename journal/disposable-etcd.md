@@ -53,3 +53,4 @@ The target of 60 s for 16,000 recordings, 300 live runs and 20,000 queries was n
 
 - `an_idle_node_secures_the_changes_of_an_older_node_that_joins_later`: nodes of different releases no longer serve together.
 - `an_etcd_that_goes_back_to_before_the_ledger_began_gets_its_entries`: nothing gates the ledger any more, so that case is an ordinary rollback.
+- `an_emptied_etcd_gets_the_ledger_only_once_it_awaits_no_backup`: nothing awaits a backup, so its successor demands the ledger at once.

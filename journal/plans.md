@@ -74,3 +74,4 @@ What can now be deleted, each by its folder, is larger: `blocks/` has 1,185 line
 
 `scheduler/tests/plan.rs` runs a plan that uses nothing but the public interface. The two tests of a follower's priority moved to `plans/src/stream/worker_tests.rs`.
 `scripts/mutate` had a mutant in which a section that is made again keeps its old offset. That offset no longer exists apart from the section, so the mutant now misplaces the section's parts.
+`a_narrow_query_scouts_unless_it_has_a_graph_or_summaries` lost its case of a graph, and those words in its name. A linked read has a plan of its own, and never reaches that choice.

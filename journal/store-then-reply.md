@@ -62,3 +62,18 @@ Spacing a busy node's rounds, say by 2 ms for each line of the last and up to 75
 We had hoped that repeating a put under another name would hide a frozen storage host. In this one trial it did not: a plain put had taken 3.1 s in an earlier one. We did not find out why. Most names probably share some daemon with the frozen host.
 
 Most of the 41 s is probably etcd's, since each query is entered by a read and a transaction of its own.
+
+## Tests that are gone
+
+| test | why |
+|---|---|
+| `quick_queries_expire_while_the_store_is_away` | An expiry now needs its tombstone in the store. No query is accepted without the store, so etcd cannot grow meanwhile. |
+| `a_reader_needs_no_store_while_etcd_has_lost_nothing` | P322 now promises the opposite: `a_reader_gets_nothing_while_the_store_is_away_and_all_once_it_is_back`. |
+| `thousands_of_reads_without_the_store_cost_etcd_few_commits_and_hide_no_later_read` | There are no such reads. `without_the_store_nothing_tells_of_a_recording_but_tokens_can_be_revoked` replaces it. |
+| `a_read_that_waits_for_its_entry_is_sent_elsewhere_once_the_node_has_lost_etcd` | No entry waits for etcd. A test in `half_alive.rs` still checks that such a node sends its clients elsewhere. |
+| `an_entry_that_just_misses_a_round_is_in_the_store_within_five_seconds` | An entry is in the store before its reply. |
+| `a_node_that_is_killed_stores_its_entries_when_it_is_back`, `uploads_refusals_and_counts_stay_in_the_log_when_their_machine_is_destroyed`, `an_error_that_tells_of_a_recording_stays_in_the_log_when_its_machine_is_destroyed` | They became `uploads_refusals_and_repeats_stay_in_the_log_when_their_machine_is_destroyed`. It demands exact counts while the node lives, but only a count between 1 and the true number after its loss. |
+| `a_spool_that_was_stored_adds_nothing_and_a_damaged_one_loses_only_its_damaged_line`, `a_query_that_never_reached_the_store_comes_back_from_its_nodes_disk` | Nodes no longer write those files. `what_an_earlier_release_has_left_on_its_disk_and_in_etcd_reaches_the_store_once` covers the old ones. |
+| `a_quick_query_is_one_commit_with_its_audit_entry_and_stores_nothing` | It became `a_quick_query_is_one_commit_and_one_put_with_its_audit_entry`. |
+| `an_expired_query_stays_gone_and_a_round_goes_with_its_last_query` | It became `an_expired_query_stays_gone_and_leaves_the_store`, which counts the records after a compaction, since there are no receipts. |
+| `a_users_entries_take_only_a_share_of_the_store` | It became `a_user_whose_entries_fill_their_share_of_the_store_is_refused_until_they_expire`, with the same bound. |

@@ -1,7 +1,7 @@
 # The rebuilt scheduler on 80 real cores
 
 The rebuilt scheduler and engine had run only in the simulation and on one machine. This round ran the bundle on 31 virtual machines for 48 minutes,
-which took 106 core-hours, and faults were mended as they showed. [benchmarks.md](../docs/internals/benchmarks.md#on-real-machines) has later figures. Here the store had 16 hosts of two cores, and a worker 11 GiB of disk.
+which took 106 core-hours, and faults were mended as they showed. [benchmarks.md](earlier-documents/benchmarks.md#on-real-machines) has later figures. Here the store had 16 hosts of two cores, and a worker 11 GiB of disk.
 Each figure is from one run, on the routing server at 3e11 instructions.
 
 | commit | a cold narrow query | core-seconds | epochs | linking |

@@ -4,7 +4,7 @@
 
 **Cause.** A class went first for a tick, but memory still went by the plain order. A core has room for two replays, so a third got none, or was killed before it sealed. Levels had no turns at all.
 
-**Fix.** The floor (`worker/floor.rs`, and [the essay](../../docs/internals/architecture.md#the-scheduling-policy)). One job at a time has a lease on two fifths of the memory, which nothing preempts, until its tasks have ended or sealed.
+**Fix.** The floor (`worker/floor.rs`, and [the essay](../../docs/internals/scheduling.md)). One job at a time has a lease on two fifths of the memory, which nothing preempts, until its tasks have ended or sealed.
 
 Three faults turned up on the way. A file that its own planner had evicted counted toward "a disk keeps losing files". A link could pass the room that it was offered by half, or keep
 a next summary that was larger than all of it. And a stream of `batch` queries could keep a wide `bulk` one of their series from ever beginning. All three are mended; the last has no test.

@@ -41,7 +41,7 @@ Each was asked in both directions or with several declarations. A flow was compl
 ## A search of one run
 
 A search of one recording that lacked unsaved or expired time only warned, and ended with 0, and so did Python's searches. The command now ends with 1, and Python raises after the last event unless `partial=True`.
-A listing with no text or peer still ends with 0. The search does not wait for a live run's next save, as one with a pattern does, since that would add seconds to every search.
+A listing with no text or peer still ends with 0. The search does not wait for a live run's next save, as one with a pattern does, since that would add seconds to every search. A later change made a search by name wait after all.
 Python only warns if `since` is given and lies in the expired part of one run, because the page of events does not say so. Four tests that searched such runs now expect the failure, or accept it while the run goes on.
 
 ## Verdicts on changed tests
@@ -55,7 +55,7 @@ Python only warns if `since` is given and lies in the expired part of one run, b
 | `flows.rs` | As strict or stricter. Every flow that was incomplete still is, and the harness's declaration makes that harder. The removed tests were of deleted inferences. |
 | `live_flows.rs`, and the flows of the commands, Python and the page | As strict. Only declarations and checks were added. |
 | The search of an expired time, and `waiting.rs` | Stricter. |
-| Rot in a large run | As strict as the decided promise. Its helper still bounds the acknowledgements, and demands the refusal. |
+| `rot_in_a_large_run_stops_the_very_next_acknowledgement` | It was an open bug, against the wording that P80 has lost. It became `rot_in_a_large_run_stops_the_acknowledgements_once_its_chunk_has_had_its_turn`, with the same workload. As strict as the decided promise. Its helper still bounds the acknowledgements, and demands the refusal. |
 | Dropped lengths | As strict. The open bug's case at 65% is now demanded, and a cluster computes each kind of answer again. |
 | `rollbacks.rs`, `retention.rs`, the slow provider and its outage | As strict, under the settings that were the defaults. No test has a slow provider under the new default. |
 | A node that dies during a recheck | **It had ceased to cover the default.** It now runs under both settings, and by default demands that the user is never let in. |
@@ -69,3 +69,18 @@ In the page's test of framings, an event that holds a part of a line without a m
 ## The page
 
 The tests of the four bugs pass in a browser, and so does a search that is repeated after another one. The other views that keep an earlier result while they load dim it, and belong to the same answer.
+
+## A second reading of this work's own tests
+
+A second model, which wrote none of them, read the differences. It ran nothing.
+
+| test | verdict |
+|---|---|
+| `a_node_that_dies_during_a_recheck_keeps_no_disabled_user_in` | Stricter under the default, with the same limit of 60 s. **Slightly looser with a grace:** it used to fail if the session got errors such as 503 during the takeover, and now waits through them. It also ignores whether the user was let in meanwhile. |
+| The search of the live run in mosquitto's test, in `programs.rs` | **Looser:** it accepts the status 0 or 1, and does not check that a 1 is for unsaved time. The events that it finds are still checked by the query that follows. |
+| The tests of `--field` in `views` and in the page | As strict in form, since each still compares whole lists. The answers that they demand are less precise, because a reply also names the next customer. The added tests are stricter than any before. |
+| `a_reply_gets_every_value_that_its_connection_has_carried` | As strict in form, on an easier input: its greetings now end their lines. The other case is left to `ann or annto or bob` in `views`. |
+| The search by peer in `peers.rs` | It follows P264, and adds that no peer was unknown. It no longer shows that such a search can end with 0. |
+| The searches in `retention.rs`, `across.rs` and `test_choices.py` | As strict or stricter. Each demands the failure that P264 decides, and Python's still demand their warnings. |
+| `names.spec.ts` | Stricter: it only gained steps. |
+| `download.spec.ts` | Stricter: its text also has a formula after a semicolon. |

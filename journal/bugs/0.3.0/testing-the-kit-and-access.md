@@ -57,3 +57,15 @@ The owner of a bucket is known by the first administrator's token. So a second c
 | The other tests on light clusters | As strict. None asserts anything about copies, and an upload after etcd was emptied is still tested on Ceph. They no longer meet Ceph's accidental stalls. |
 | The lanes of the suite | No limit or timeout changed. |
 | The tests that followed the scheduler's split | As strict: only names and paths changed. One mutant of `scripts/mutate` is coarser, since the offset that it spoiled is gone. |
+
+## A second reading of this work's own tests
+
+A second model, which wrote none of them, read the differences. It ran nothing, and found none looser.
+
+| test | verdict |
+|---|---|
+| The two of `always_on.rs` | As strict as in 0.3.0. Only the line that starts the cluster changed, back to Ceph. |
+| `a_client_that_never_reads_is_dropped_and_others_are_served` | Stricter: it also demands the warning, with that client's own address. |
+| `read_only.c`, and the test of an older kit's guest | Stricter: they only gained assertions. |
+| Redis's test | Stricter: eight saves must fail in place of one, and a `SET` must then succeed. |
+| Python's test of a `ca_certificate` | Stricter: it keeps its two cases, and has four more. |
