@@ -125,10 +125,10 @@ impl Destination {
         signals.exit_if_held_up(LAST_WORDS_PATIENCE, status);
         let (recording, description) = saved?;
         output::line(description)?;
-        if is_service && crash_of(&recording).is_some() {
+        if is_service && let Some(crash) = crash_of(&recording) {
             let folder = self.out.as_deref().map(|path| last_part(path).display().to_string());
             let name = folder.unwrap_or_else(|| recording.id().to_string());
-            bail!("the guest crashed. Its run is saved, and `contrail info {name}` shows where");
+            bail!("the guest crashed, {crash}. Its run is saved: see `contrail info {name}`");
         }
         Ok(())
     }
@@ -155,7 +155,9 @@ impl Destination {
         let outcome = run.record_all(first, &mut *traffic, &mut spools);
         // The service's next process needs the port, and the upload may take hours yet.
         drop(traffic);
-        if is_service && outcome.as_ref().is_ok_and(|run| run.facts().end == Ending::Fault) {
+        let has_ended_badly =
+            |run: &Recording| run.facts().end == Ending::Fault || crash_of(run).is_some();
+        if is_service && outcome.as_ref().is_ok_and(has_ended_badly) {
             // A service that has crashed is started again only once this process has gone.
             signals.exit_soon.cancel();
         }
@@ -351,14 +353,23 @@ fn take(folder: &OpenFolder) -> Option<(RecordingFolder, Pulse)> {
     folder.lock().expect("no holder panics").take()
 }
 
-/// A guest that had to be stopped also ends in a fault, but it has not crashed.
-fn crash_of(recording: &Recording) -> Option<Fault> {
-    contrail_views::fault_of(recording).filter(|fault| *fault != Fault::Stopped)
+/// How the guest crashed, if it did. One that had to be stopped also ends in a fault, but has not crashed.
+fn crash_of(recording: &Recording) -> Option<String> {
+    /// As a shell does, the kit reports a fatal signal as this plus its number.
+    const SIGNAL_BASE: i64 = 128;
+    if let End::Exit { code } = recording.end() {
+        let signal = i64::from(code) - SIGNAL_BASE;
+        let is_crash =
+            (1..=64).contains(&signal) && signal != i64::from(signal_hook::consts::SIGTERM);
+        return is_crash.then(|| format!("with the signal {signal}"));
+    }
+    let fault = contrail_views::fault_of(recording).filter(|fault| *fault != Fault::Stopped)?;
+    Some(format!("with a fault: {fault}"))
 }
 
 fn mention_bad_end(recording: &Recording) {
-    if let Some(fault) = crash_of(recording) {
-        say_later(format!("THE GUEST CRASHED, with a fault: {fault}."));
+    if let Some(crash) = crash_of(recording) {
+        say_later(format!("THE GUEST CRASHED, {crash}."));
     } else if let End::Exit { code: code @ 1.. } = recording.end() {
         say_later(format!("warning: the guest exited with code {code}"));
     }

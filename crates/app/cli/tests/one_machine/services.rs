@@ -372,6 +372,15 @@ fn the_recorder_of_a_crashed_service_saves_its_run_and_fails() {
 }
 
 #[test]
+fn the_recorder_of_a_service_that_a_signal_has_killed_fails() {
+    let folder = Folder::new();
+    folder.write("shop.c", "#include <signal.h>\nint main(void) { raise(SIGPIPE); }");
+    folder.ok(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../guests/kit/cc -o shop.elf shop.c"));
+    let record = "contrail record shop.elf --listen 127.0.0.1:0 --out rec";
+    folder.fails(record, 1, &["the guest crashed, with the signal 13"]);
+}
+
+#[test]
 fn a_pipe_is_read_to_its_end_though_there_is_no_room_for_a_spool() {
     let folder = Folder::new();
     let _node = silent_cluster(&folder);
