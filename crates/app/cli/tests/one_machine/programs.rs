@@ -63,7 +63,9 @@ fn mosquitto_serves_its_own_clients_and_a_message_is_traced_to_its_publisher() {
     // A search of a run that goes on may lack its newest time, and then ends with 1.
     let first_with_the_text = |side: &str| {
         let found = folder.run(&format!("contrail events rec --{side} --contains lorry --json"));
-        assert!(matches!(found.status.code(), Some(0 | 1)), "{found:?}");
+        let lacks_time =
+            String::from_utf8_lossy(&found.stderr).contains("lacks a part of the wanted");
+        assert_eq!(found.status.code(), Some(lacks_time.into()), "{found:?}");
         serde_json::from_slice::<serde_json::Value>(&found.stdout).unwrap()["events"][0].take()
     };
     while first_with_the_text("outputs").is_null() {

@@ -191,7 +191,7 @@ async fn is_let_in_after_a_death_during_her_recheck(settings: serde_json::Value)
         match other.check(&secret).await {
             Ok(_) => is_let_in = true,
             Err(error) if error.code == ErrorCode::Unauthenticated => break,
-            Err(_) => {}
+            Err(error) => assert!(settings["outage_grace_seconds"].is_null(), "{error}"),
         }
         assert!(began.elapsed().as_secs() < 60, "no other node takes the turn");
         until_a_recheck_is_due().await;
