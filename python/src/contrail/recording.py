@@ -71,7 +71,7 @@ class Recording:
         if self.kept_from:
             warn_of_gap(f"{self.name}: {self.kept_from}")
         pages = pages_of(self._transport, f"{self._path}/events", params)
-        pages = whole_unless(partial, pages, is_whole=not self.kept_from or since is not None)
+        pages = whole_unless(partial, pages)
         return events_of_pages(warn_if_unsaved(self.name, page) for page in pages)
 
     def event(self, side: Side, number: int) -> Event:

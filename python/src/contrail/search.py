@@ -34,10 +34,9 @@ def recording_parameters(names: str | None, labels: Mapping[str, str] | None) ->
     return {"names": names, "labels": joined or None}
 
 
-def whole_unless(
-    partial: bool, pages: Iterable[dict[str, Any]], is_whole: bool = True
-) -> Iterator[dict[str, Any]]:
+def whole_unless(partial: bool, pages: Iterable[dict[str, Any]]) -> Iterator[dict[str, Any]]:
     """Raises after the last page if the search has left out events that may fit."""
+    is_whole = True
     for page in pages:
         lacks_time = "unsaved_after" in page or "expired_before" in page
         is_whole &= not lacks_time and not int(page.get("unknown_peers", 0))

@@ -105,6 +105,9 @@ pub struct EventPage {
     /// Present if the run's start has expired. Nothing before that is covered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_from: Option<crate::KeptFrom>,
+    /// Present if the search reaches back before this time: the run's earlier events have expired.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_before: Option<Big>,
     /// On the last page of a search that reaches past this time: the run's later events are not in this recording.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved_after: Option<Big>,

@@ -85,6 +85,7 @@ fn search_within(recording: &Recording, search: &Search, bytes: u64) -> Result<E
     let (events, earlier_parts) = all.into_iter().partition(|one| ends.contains(&one.instruction));
     Ok(EventPage {
         kept_from: KeptFrom::of(recording.start()),
+        expired_before: None,
         unsaved_after: None,
         unknown_peers: Big(unknown_peers.len() as u64),
         events,

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use contrail_api::{COMPACT_ROWS, ErrorCode, KeptFrom, SavedRecording};
+use contrail_client::Method;
 use contrail_machine::EventNumber;
 use contrail_query::Query;
 use contrail_recording::{Options, record_in_memory};
@@ -244,6 +245,13 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
     assert_eq!(search.status.code(), Some(1), "the wanted time has expired");
     let search: Value = serde_json::from_slice(&search.stdout).unwrap();
     assert_eq!(search["recordings"][0]["kept_from"], facts["kept_from"]);
+    for (from, has_expired) in
+        [(began_at.to_string(), true), (contrail_api::unix_nanoseconds().to_string(), false)]
+    {
+        let route = format!("/v1/recordings/routing/events?from={from}&matches=absent");
+        let page: Value = site.client.json(|node| node.request(Method::GET, &route)).await.unwrap();
+        assert_eq!(page["expired_before"].is_string(), has_expired, "{page}");
+    }
     check_views(&site, &facts["kept_from"]).await;
 
     let copy = folder.path().join("copy").display().to_string();

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::HashMap};
 
 use contrail_api::{
-    ApiError, Big, ErrorCode, KnownSpan, Lifetime, Moment, SavedRecording, Spec, Token,
+    ApiError, ErrorCode, Gaps, KnownSpan, Lifetime, Moment, SavedRecording, Spec, Token,
     times_between, with_clock_lead,
 };
 use contrail_query::{Query, Range};
@@ -40,15 +40,15 @@ pub(super) async fn check_instant(
     span.check_instant(time).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
 }
 
-/// Set if the recording lacks the end of these `times`.
-pub(super) async fn unsaved_after(
+/// Which of these `times` the recording lacks.
+pub(super) async fn gaps_in(
     service: &dyn Service,
     token: &Token,
     recording: &Recording,
     times: Range,
-) -> Result<Option<Big>, ApiError> {
-    if recording.facts().end != Ending::CutShort {
-        return Ok(None);
+) -> Result<Gaps, ApiError> {
+    if recording.facts().end != Ending::CutShort && recording.start().is_zero() {
+        return Ok(Gaps::default());
     }
     let mut span =
         KnownSpan::of_recording(recording, Lifetime::default()).await.map_err(unreadable)?;
@@ -56,7 +56,7 @@ pub(super) async fn unsaved_after(
     if (span.events.last..u64::MAX).contains(&times.last) {
         span = known_span(service, token, recording).await?;
     }
-    Ok(span.gaps_in(times).unsaved_after)
+    Ok(span.gaps_in(times))
 }
 
 async fn known_span(

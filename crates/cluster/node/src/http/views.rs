@@ -171,11 +171,11 @@ pub(super) async fn search_one_recording(
         filter,
         start: start.unwrap_or_default().0,
     };
-    let unsaved_after =
-        super::times::unsaved_after(service, &token, &recording, search.times).await?;
+    let gaps = super::times::gaps_in(service, &token, &recording, search.times).await?;
     turn.make(service, recording.id(), move || {
         let page = contrail_views::search(&recording, &search).map_err(unreadable)?;
-        Ok(EventPage { unsaved_after: unsaved_after.filter(|_| page.next.is_none()), ..page })
+        let unsaved_after = gaps.unsaved_after.filter(|_| page.next.is_none());
+        Ok(EventPage { expired_before: gaps.expired_before, unsaved_after, ..page })
     })
     .await
 }
