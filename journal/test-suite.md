@@ -177,6 +177,10 @@ It took 1,056 s, beside one other test cluster, with the load near 900 and no co
 a worker was left out of a query, and an executor's memory was measured too late. **Priorities were a wrong guess.** A quarter of all time went to the kernel, and the clusters starved though the other lanes had
 a lower priority. The lanes took 809, 787 and 758 s, for 7,500, 2,600 and 3,500 s of CPU. So the clusters again run after all other tests. The linters still run beside the build.
 
+The next run, alone on the machine, took 1,218 s: 338 for the build, 306 for the tests without a cluster, and 560 for the clusters. `every_guest_while_nodes_are_killed` failed again. In the first two minutes, five campaigns and
+sixteen other clusters ran at once, and its storage daemons needed over 3 s for a heartbeat. Alone it passes in 69 s, on four cores. A read now waits for a write to the store, so a store that is starved for a minute fails
+a command that it used to spare. The limits went from 13, 9 and 4 clusters to 10, 6 and 3, and the heaviest tests count for more. **The target of 15 minutes is missed.**
+
 ### Faults that land by luck
 
 `until_a_fault_strikes` repeats a trial whose fault came after the query's end, and checks the answer of every trial. A pause point would have to hold a replay inside an executor. The scheduler rightly moves a replay that stands still,
