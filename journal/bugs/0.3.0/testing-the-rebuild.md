@@ -45,6 +45,8 @@ All were on one busy machine, with the bundled etcd and Ceph. The program with t
 | The same on another seed, with 952 queries and 9 rebuilds | with the first eight fixes | Every check held. |
 | A cluster of 0.3.0, and one of 0.2.0, were upgraded while nodes and etcd were killed, and etcd was then wiped twice. Statuses, stored and on-demand answers, ranges, flows, keys, tokens and readers were compared. Then 1,000 queries expired while nodes and etcd were killed. | the same | Only the order of claims changed, and the graphs of 0.2.0 were not used. No expired query came back. |
 | The two earlier recorders of histories, with 365 and 610 queries, 31 faults, blackouts and retention | the same | No breach. |
+| The fault checker's six strikes on etcd, on a fresh seed, with 736 queries | with all fixes | No breach. |
+| The script with the frozen gateway | with the first eight fixes, and then with all | It failed, and then held. The first run's logs were not kept, so we inferred its cause from the code. |
 | `scripts/check-upgrade` from 0.3.0, and the scripts for a flipped bit and for a rollback with a lost disk | before the fixes | Nothing was lost. |
 
 Not tried: an etcd of a company's own whose members go on differing, thousands of lengths, flows through dropped lengths across a rebuild, and users' accounts and quotas beyond the existing tests.
