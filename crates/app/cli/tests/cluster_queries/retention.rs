@@ -55,6 +55,15 @@ async fn assert_clipped_answer(site: &Site, query: &str, expected: &str) {
     }
 }
 
+/// A search of the run `routing` says so if, and only if, it reaches into expired time.
+async fn check_searches_tell_of_expiry(site: &Site, began_at: u64) {
+    for (from, has_expired) in [(began_at, true), (contrail_api::unix_nanoseconds(), false)] {
+        let route = format!("/v1/recordings/routing/events?from={from}&matches=absent");
+        let page: Value = site.client.json(|node| node.request(Method::GET, &route)).await.unwrap();
+        assert_eq!(page["expired_before"].is_string(), has_expired, "{page}");
+    }
+}
+
 /// It takes one request, so no length can expire halfway.
 pub(crate) async fn newest_length(site: &Site, name: &str) -> SavedRecording {
     let mut runs = site.client.recordings().await.unwrap().into_iter();
@@ -245,14 +254,7 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
     assert_eq!(search.status.code(), Some(1), "the wanted time has expired");
     let search: Value = serde_json::from_slice(&search.stdout).unwrap();
     assert_eq!(search["recordings"][0]["kept_from"], facts["kept_from"]);
-    for (from, has_expired) in
-        [(began_at.to_string(), true), (contrail_api::unix_nanoseconds().to_string(), false)]
-    {
-        let route = format!("/v1/recordings/routing/events?from={from}&matches=absent");
-        let page: Value = site.client.json(|node| node.request(Method::GET, &route)).await.unwrap();
-        assert_eq!(page["expired_before"].is_string(), has_expired, "{page}");
-    }
-    check_views(&site, &facts["kept_from"]).await;
+    check_views(&site, &facts["kept_from"], began_at as u64).await;
 
     let copy = folder.path().join("copy").display().to_string();
     site.ok(&format!("download routing --out {copy}"), "").await;
@@ -296,7 +298,8 @@ async fn a_run_whose_start_has_expired_says_so_and_answers_for_what_is_kept() {
 }
 
 /// Each says where the run is kept from, and none takes a time in seconds for one that has expired.
-async fn check_views(site: &Site, kept_from: &Value) {
+async fn check_views(site: &Site, kept_from: &Value, began_at: u64) {
+    check_searches_tell_of_expiry(site, began_at).await;
     for view in ["events", "timeline", "window"] {
         let view: Value = json(&site.client, &format!("/v1/recordings/routing/{view}")).await;
         assert_eq!(view["kept_from"], *kept_from);
