@@ -57,7 +57,7 @@ We also nearly broke `token revoke` without the store: it first lists the tokens
 
 **The full load falls by two fifths here, because the store shares the cores.** A busy node makes rounds as fast as the store takes them, and each put and its later deletion cost Ceph CPU however small the round is.
 That came to about one and a half cores for each busy node. A store on its own machines was not measured.
-Spacing a busy node's rounds, say by 2 ms for each line of the last and up to 75 ms, should cut most of that cost, and would add to the latency under load. We have no measurement of it, so it is not in.
+Spacing a busy node's rounds, say by 2 ms for each line of the last and up to 75 ms, should cut most of that cost, and would add to the latency under load. We have no measurement of it, so it is not in. Commit `2222a828` has that, and enters lost queries in groups; it has never been run.
 
 We had hoped that repeating a put under another name would hide a frozen storage host. In this one trial it did not: a plain put had taken 3.1 s in an earlier one. We did not find out why. Most names probably share some daemon with the frozen host.
 

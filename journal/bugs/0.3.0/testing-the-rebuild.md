@@ -65,3 +65,8 @@ Not tried: an etcd of a company's own whose members go on differing, thousands o
 | The tests of coordinators that keep dying | As strict. The old one demanded the bug. |
 | A full etcd, three storage hosts down, a cut-off backend, a search that lacks time, and sign-on with the old grace | As strict, given the decided changes. No test has a slow provider under the new default of no grace. |
 | `docs/promises.md` | P57, P58, P80, P222 and P322 change as was decided. P30, P46, P65, P67 and P112 promise more. P54 has the gap above. |
+
+## A test that pinned etcd's order
+
+`a_rebuild_keeps_a_run_that_was_uploaded_again_meanwhile` expected the later copy first, since etcd had it first. Once claims went by their uploads' seconds, it failed whenever a second ended between the two uploads.
+It now waits a second between them, and demands the older claim first.

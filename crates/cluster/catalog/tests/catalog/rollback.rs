@@ -32,6 +32,8 @@ async fn a_rebuild_keeps_a_run_that_was_uploaded_again_meanwhile() {
         }
         catalog.relabel_named(lengths[3].id, None, &user("ada"), &hold(true)).await.unwrap();
         fixture.restore(backup).await;
+        // Claims are in the order of the seconds in which their uploads began.
+        tokio::time::sleep(Duration::from_secs(1)).await;
         let copy = lengths[3].upload(catalog).await.unwrap();
 
         if knows_upload {
@@ -40,7 +42,7 @@ async fn a_rebuild_keeps_a_run_that_was_uploaded_again_meanwhile() {
         assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
         let claims = catalog.claims_on(lengths[3].id).await.unwrap();
         let claims = Vec::from_iter(claims.iter().map(|claim| (claim.folder, claim.label.is_held)));
-        assert_eq!(claims, [(copy.folder, false), (upload, true)]);
+        assert_eq!(claims, [(upload, true), (copy.folder, false)]);
         for length in &lengths {
             length.assert_whole(catalog).await;
         }
