@@ -30,7 +30,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use object_store::ObjectStore;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub(crate) use self::entry::{Entry, Stage, Summary, sound_lines};
 pub(crate) use self::gate::is_open;
@@ -48,6 +48,10 @@ const ROUND_BYTES: usize = 1 << 20;
 /// A put takes about 15 ms. One that takes this long probably waits for a storage machine that has just
 /// failed, so it is repeated under another name, which other machines may hold. Each repeat waits twice as long.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
+/// Each round costs Ceph over 20 ms of CPU, however small it is. So after a round with many lines, the next
+/// waits for more to share it. A quick query has two lines, so this begins at about 250 queries a second.
+const SPACING_PER_LINE: Duration = Duration::from_millis(2);
+const SPACING_MAX: Duration = Duration::from_millis(75);
 const PUTS_AT_ONCE_MAX: usize = 5;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a request waits for a store that answers other calls, but does not take the round.
@@ -83,6 +87,7 @@ struct Round {
     ticket: Ticket,
     entry_lines: Vec<u8>,
     audit_lines: Vec<u8>,
+    line_count: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -177,7 +182,9 @@ impl Ledger {
             newest.0 += 1;
             waiting.push_back(Round { ticket: *newest, ..Round::default() });
         }
-        extend(waiting.back_mut().expect("there is one with room"));
+        let round = waiting.back_mut().expect("there is one with room");
+        round.line_count += 1;
+        extend(round);
         *newest
     }
 
@@ -193,12 +200,14 @@ impl Ledger {
 
     async fn write_rounds(self: Arc<Self>, first: Round) {
         let mut next = Some(first);
-        while let Some(Round { ticket, entry_lines, audit_lines }) = next {
+        while let Some(Round { ticket, entry_lines, audit_lines, line_count }) = next {
+            let next_at = Instant::now() + (SPACING_PER_LINE * line_count).min(SPACING_MAX);
             let names = self.put_round([&entry_lines[..], &audit_lines].concat().into()).await;
-            let mut queue = self.queue.lock().unwrap();
-            queue.stored.push(StoredRound { names, entry_lines: entry_lines.into() });
+            let stored = StoredRound { names, entry_lines: entry_lines.into() };
+            self.queue.lock().unwrap().stored.push(stored);
             self.progress.send_modify(|progress| progress.stored = ticket);
-            next = queue.take_due();
+            sleep_until(next_at).await;
+            next = self.queue.lock().unwrap().take_due();
         }
     }
 

@@ -44,6 +44,21 @@ async fn concurrent_entries_share_a_put_and_each_is_stored_before_its_call_retur
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_node_makes_fewer_rounds_and_a_lone_request_waits_for_none() {
+    let put_time = Duration::from_millis(15);
+    let ((_, ledger), began) = (start(put_time), Instant::now());
+    for token in 0..10 {
+        ledger.store(&demotion(token)).await.unwrap();
+    }
+    assert_eq!(began.elapsed(), 10 * put_time);
+    for token in 0..3000 {
+        ledger.add(&demotion(token));
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(ledger.objects.list().await.unwrap().len() < 10 + 50);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_put_that_is_stuck_is_repeated_under_another_name() {
     let (store, ledger) = start(Duration::from_secs(3600));
     let ticket = ledger.add(&demotion(0));

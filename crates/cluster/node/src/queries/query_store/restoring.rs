@@ -25,6 +25,8 @@ use crate::stored::{decode, encode, unavailable};
 /// So many reads of [`RECORDS_PER_READ`] records are under way at once.
 const READS_AT_ONCE: usize = 4;
 const JOBS_AT_ONCE: usize = 100;
+/// Each takes at most 64 KiB, and a transaction may have 1.5 MiB.
+const QUERIES_PER_WRITE: usize = 20;
 
 /// A job as one change left it.
 #[derive(Serialize, Deserialize)]
@@ -71,14 +73,21 @@ pub(crate) async fn restore_jobs(etcd: &Etcd, mut entries: Vec<JobEntry>) -> Res
     entries.sort_by_key(JobEntry::place_in_order);
     for some in entries.chunks(JOBS_AT_ONCE) {
         let (saved, mut queries) = (query_store.records_of(some).await?, Vec::new());
+        let mut small = Vec::new();
         for entry in some.iter().filter(|entry| entry.is_ahead_of(&saved)) {
             match entry.record.job {
+                Job::Query(_) if !is_large(&entry.record) && entry.record.across().is_none() => {
+                    small.push(entry)
+                }
                 Job::Query(_) => queries.push(query_store.restore(entry)),
                 // In turn, since one that ends frees its key for the next.
                 Job::Link(_) => query_store.restore(entry).await?,
             }
         }
-        try_join_all(queries).await?;
+        let groups = Vec::from_iter(
+            small.chunks(QUERIES_PER_WRITE).map(|group| query_store.restore_together(group)),
+        );
+        tokio::try_join!(try_join_all(queries), try_join_all(groups))?;
         if !saved.is_empty() {
             let renewals = Vec::from_iter(saved.iter().map(expire_last));
             query_store.txn(Txn::new().and_then(renewals)).await?;
@@ -190,6 +199,24 @@ impl QueryStore {
         let mut saved = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
         saved.sort_by_key(|snapshot| snapshot.id);
         Ok(saved)
+    }
+
+    /// One transaction does it if etcd lacks these queries altogether, as an emptied one does.
+    async fn restore_together(&self, entries: &[&JobEntry]) -> Result<(), ApiError> {
+        let (mut are_absent, mut changes) = (Vec::new(), Vec::new());
+        for entry in entries {
+            are_absent.push(Compare::version(entry.key(), CompareOp::Equal, 0));
+            changes.push(TxnOp::txn(Txn::new().and_then(self.changes_for(entry).await?)));
+        }
+        // etcd also refuses it if two of them have one idempotency key.
+        if !self
+            .txn(Txn::new().when(are_absent).and_then(changes))
+            .await
+            .is_ok_and(|it| it.succeeded())
+        {
+            try_join_all(Vec::from_iter(entries.iter().map(|entry| self.restore(entry)))).await?;
+        }
+        Ok(())
     }
 
     async fn restore(&self, entry: &JobEntry) -> Result<(), ApiError> {
