@@ -77,3 +77,15 @@ Most of the 41 s is probably etcd's, since each query is entered by a read and a
 | `a_quick_query_is_one_commit_with_its_audit_entry_and_stores_nothing` | It became `a_quick_query_is_one_commit_and_one_put_with_its_audit_entry`. |
 | `an_expired_query_stays_gone_and_a_round_goes_with_its_last_query` | It became `an_expired_query_stays_gone_and_leaves_the_store`, which counts the records after a compaction, since there are no receipts. |
 | `a_users_entries_take_only_a_share_of_the_store` | It became `a_user_whose_entries_fill_their_share_of_the_store_is_refused_until_they_expire`, with the same bound. |
+
+## Timed alternately
+
+Three pairs of `7e6c23d1` and `1d71ce52`, on 32 cores whose host was at times contended. Every answer was checked.
+
+| | before | after |
+|---|---|---|
+| a quick query's median, ms (`contrail-bench linked`, 1e8 instructions) | 36, 34, 29 | 37, 36, 55 |
+| tiny queries a second at the full load (`contrail-bench overload tiny`) | 979, 937, 1,390 | 777, 769, 782 |
+| their median at half of that load, ms | 16, 26, 19 | 79, 66, 89 |
+
+So the full load falls by 21, 18 and 44%, and the quietest run of the old version gave the last figure. Under load the median grows by 40 to 70 ms. Both miss their targets.

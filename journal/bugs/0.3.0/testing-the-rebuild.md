@@ -70,3 +70,8 @@ Not tried: an etcd of a company's own whose members go on differing, thousands o
 
 `a_rebuild_keeps_a_run_that_was_uploaded_again_meanwhile` expected the later copy first, since etcd had it first. Once claims went by their uploads' seconds, it failed whenever a second ended between the two uploads.
 It now waits a second between them, and demands the older claim first.
+
+## A range that ended as an unknown query
+
+`every_promise_holds_under_load_and_faults` failed in one of four whole runs. A read with `through` had all its rows, and then looked the query's status up for its last note, just after etcd was emptied. So it ended with `unknown_query`.
+Whole streams already ask a sound etcd before they say that, and ranges now do too. The cause was read from the checker's history and the code. Only that campaign tests it, and only by chance.

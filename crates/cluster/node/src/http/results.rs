@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use contrail_answers::{Compact, Json};
 use contrail_api::{
-    ApiError, Big, COMPACT_ROWS, JsonRow, NOTE_MARK, Note, QueryStatus, ResultsFormat,
+    ApiError, Big, COMPACT_ROWS, ErrorCode, JsonRow, NOTE_MARK, Note, QueryStatus, ResultsFormat,
     ResultsRequest, SETS, SinkRange,
 };
 use contrail_engine::QueryId;
@@ -24,6 +24,7 @@ use super::outdated_clients::{self, ClientKind};
 use super::queries::parse_id;
 use super::{Shared, SharedRoutes};
 use crate::quota::SetMemory;
+use crate::rollbacks::EtcdCheck;
 use crate::service::{PieceSource, Pieces, Service};
 use crate::stored::unavailable;
 
@@ -109,6 +110,17 @@ async fn query_results(
     Ok((headers, body).into_response())
 }
 
+/// An etcd that is being rebuilt lacks queries, so a query is unknown only if a sound etcd says so too.
+async fn status_in_sound_etcd(service: &dyn Service, id: QueryId) -> Result<QueryStatus, ApiError> {
+    match service.status(id).await {
+        Err(error) if error.code == ErrorCode::UnknownQuery => {
+            service.check_etcd(EtcdCheck::Fresh).await?;
+            service.status(id).await
+        }
+        outcome => outcome,
+    }
+}
+
 #[async_trait::async_trait]
 impl PieceSource for Bounded {
     async fn next(&mut self) -> Piece {
@@ -124,7 +136,7 @@ impl PieceSource for Bounded {
                 Err(error) => return Piece::Note(Note::Error(unavailable(error))),
             }
         }
-        Piece::Note(match self.service.status(self.id).await {
+        Piece::Note(match status_in_sound_etcd(&*self.service, self.id).await {
             Ok(QueryStatus { answer: Some(summary), .. }) => Note::End(summary),
             Ok(QueryStatus { error: Some(error), .. }) | Err(error) => Note::Error(error),
             Ok(running) => {
