@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: test-rust-guest test-python wheel release
+.PHONY: test-runtimes test-python wheel release
 .PHONY: page openapi bench bundle build campaign cluster demo test lint simulate fuzz audit
 
 # Leaves the program at target/release/contrail.
@@ -44,13 +44,12 @@ test-python: page wheel
 	cargo build --locked --bin contrail
 	scripts/test-python
 
-# The kit's Rust example. It is apart from `test` because it may install a second Rust compiler.
-test-rust-guest:
-	@scripts/set-up build
-	@test -d "$$(rustc --print target-libdir --target riscv32im-unknown-none-elf)" || scripts/set-up rust-guest
-	cargo build --locked --bin contrail
-	guests/kit/examples/rust/build target/rust-guest.elf
-	guests/kit/examples/check-concordance target/debug/contrail target/rust-guest.elf
+# The kit's Python and Rust. It is apart from `test` because it builds CPython and OpenSSL, and may
+# install a second Rust compiler.
+test-runtimes:
+	@scripts/set-up build test runtimes
+	@test -d "$$(rustc --print sysroot)/lib/rustlib/src" || scripts/set-up rust-guest
+	cargo test --locked -p contrail-cli --test one_machine fourth_tutorial
 
 # What is in deploy/, under the real thing. These need root, and keep their tools in target/deploy-tools.
 .PHONY: test-kubernetes test-systemd test-slurm
@@ -91,8 +90,11 @@ simulate:
 	cargo test --locked $(PROPERTY_CRATES:%=--package contrail-%)
 	cargo run --locked --bin simulate -- storm --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- linked-storm --seeds $(SEEDS)
+	cargo run --locked --bin simulate -- wave-storm --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- scouted-storm --seeds $(SEEDS)
+	cargo run --locked --bin simulate -- racing-storm --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- blocks-storm --seeds $(SEEDS)
+	cargo run --locked --bin simulate -- hubs-storm --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- followed-storm --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- charged-storm --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- handover-storm --seeds $(SEEDS)
@@ -112,7 +114,7 @@ audit:
 
 # The fault checker, on a cluster of its own, once for each of LOADS. It needs root, for namespaces and file systems.
 FAULTS ?= 300
-LOADS ?= summaries scouts blocks retention
+LOADS ?= summaries scouts blocks retention on-demand
 campaign: build
 	@scripts/set-up cluster campaign
 	cargo build --release --locked --bin contrail-checker

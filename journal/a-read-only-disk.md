@@ -18,7 +18,9 @@ The kit's guide said so, but nothing failed or warned, and it happened to every 
 - A run from a traffic file may write anywhere. It has no client to mislead, and `configure` probes and the benchmarks' Redis run so.
 - A given file or a relative scratch path moves the guest into the recorder's working folder. An absolute one does not, since the path that a warning has just named would otherwise change.
 
-**Guests of older kits.** Their kernel cannot refuse a write, but it announces each file before its first write, and so before any reply. The recorder stops the run there, and passes nothing on.
-It cannot see a deletion, a renaming or a truncation, so it warns at the start if such a guest is given files. A deleted temporary file is announced as `/NAME`, which cannot be told from a file in the root, so that stops the run too.
+**Guests of older kits.** Their kernel cannot refuse a write, but it announces each file before its first write. The first design stopped the run there, and warned of the rest.
+That left deletions, renamings and truncations, which the recorder never hears of. So `record` now refuses such a guest. It runs the guest up to its first call, which is the kit's greeting, before it listens or makes a recording.
+A refusal at the greeting of the real run would have been as safe, but would have left an empty run that takes the service's name. The recorder's copy of the scratch rules and its code for versions 2 and 3 of the protocol are gone.
+Version 1 stays, since that kit had no files.
 
-**Tests.** `every_change_outside_the_scratch_paths_fails_and_its_path_is_named`, `a_guest_of_an_older_kit_is_stopped_before_it_confirms_a_write_that_is_lost`, and Redis's `SAVE` in `real_services.rs`.
+**Tests.** `every_change_outside_the_scratch_paths_fails_and_its_path_is_named`, `a_guest_of_an_older_kit_is_not_served_and_its_recordings_still_open`, and Redis's `SAVE` in `real_services.rs`.

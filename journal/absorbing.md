@@ -40,5 +40,5 @@ CPU seconds of logging and sealing, and megabytes of summaries, at 2e9 instructi
 | `walker` under `data` | 2.7 s; 33 MB | 2.7 s; 33 MB |
 | `walker` under `index` | | 151 s; 3,409 MB |
 
-On a quiet machine at 1e10, against 0.1.0, `learner`'s summaries were 21 times smaller and its CPU time 7 times less ([the benchmarks](../docs/internals/benchmarks.md#dense-guests)). Sparse guests paid in core-seconds, run by run:
+On a quiet machine at 1e10, against 0.1.0, `learner`'s summaries were 21 times smaller and its CPU time 7 times less ([the benchmarks](earlier-documents/benchmarks-in-detail.md#dense-guests)). Sparse guests paid in core-seconds, run by run:
 `routing` 0, 13 and 4%, and `sqlite` 1, 10 and 10%. That compares two whole builds, so absorbing's own part of it is not known.

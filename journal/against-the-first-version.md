@@ -19,7 +19,7 @@ The runs have 1e10 instructions. There the first version already spends about 3,
 
 ## Every run
 
-[The benchmarks](../docs/internals/benchmarks.md#against-the-first-version) have the command. The versions ran in turn on 32 cores. A dash is a query that was stopped after 120 s.
+[The benchmarks](earlier-documents/benchmarks-in-detail.md#against-the-first-version) have the command. The versions ran in turn on 32 cores. A dash is a query that was stopped after 120 s.
 
 | seconds | `e3cf586` | `d27997ed` |
 |---|---|---|

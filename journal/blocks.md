@@ -69,7 +69,7 @@ The pass begins again when it changes its method. Converting the frontier was bu
 
 ## Measurements
 
-On a quiet machine of 32 cores, with each method forced, three runs each. [The benchmarks](../docs/internals/benchmarks.md#dense-guests) have the targets. Backward queries on `routing` and `learner` had eight sinks, the others one, and forward ones two sources.
+On a quiet machine of 32 cores, with each method forced, three runs each. [The benchmarks](earlier-documents/benchmarks-in-detail.md#dense-guests) have the targets. Backward queries on `routing` and `learner` had eight sinks, the others one, and forward ones two sources.
 Seconds and core-seconds are medians. Hops are in CPU time, on all threads together. A sweep's chain is the time from its frontier's arrival until that leaves, without the handover.
 
 | query, at 1e10 | summaries: s; core-s; MB; hops in ns | blocks: s; core-s; chain in ns; bytes for an instruction |

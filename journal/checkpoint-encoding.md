@@ -1,5 +1,7 @@
 # Checkpoints: keys and short chains of deltas
 
+This entry is about formats 1 to 4. [Format 5](cheaper-restores.md) keeps its chains, and stores their pages in another way. That entry also compares the levels of zstd.
+
 ## The problem
 
 In a cold query, hundreds of workers each restore one checkpoint, and the slowest sets the pace. That argues for whole

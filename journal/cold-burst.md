@@ -51,7 +51,7 @@ With `mix --answers-only` another version finds the digests beforehand, which al
 
 ## The result
 
-[The benchmarks](../docs/internals/benchmarks.md#the-cold-burst) have the three runs of each version, on a new seed. The median fell to a tenth, but the p99 still passes 75 s.
+[The benchmarks](earlier-documents/benchmarks-in-detail.md#the-cold-burst) have the three runs of each version, on a new seed. The median fell to a tenth, but the p99 still passes 75 s.
 These are the narrow queries that the new version stopped, or that were over ten seconds slower in each run. A dash is a query that was stopped.
 
 | came at | query | `363c7e0`, seconds | `451ae577` |

@@ -19,7 +19,7 @@ These are prototypes at 1e11, in CPU time on a shared machine, with the graph in
 | a sweep with one bit for each node | 1.1 ns an edge against 13, but it grows with the run and does nothing for rows | |
 | reverse edges under `index` | the median fell from 13 to 1 ms, and the p99 **rose** from 3.6 to 5.8 s | dense segments keep a coarse index |
 
-**Decision.** Each volume has [an index](../docs/internals/graph-format.md#the-index) of reverse edges and copied unions. The prototype numbered a forest of all unions, which a growing run cannot do:
+**Decision.** Each volume has [an index](../crates/core/graph/FORMAT.md#the-index) of reverse edges and copied unions. The prototype numbered a forest of all unions, which a growing run cannot do:
 a forest for each volume would cost four dependent round trips for each, and a renumbering at every merge. So a union inherits a *family* from a parent once, and no key ever changes. Volumes merge as sorted lists do, and all are asked in one round trip.
 
 ## What was built, against `363c7e0`

@@ -86,3 +86,15 @@ Variables whose location is a computed expression get no name.
 them apart. No answer changes, but a trail that crossed a cut in such a register could name a lane that never held the value, and a
 property test ended in "summary and replay disagree". A leg now ends in whichever lane has the value, and the legs after it start
 again from there. That wastes what they had traced, at the few cuts where the value is only in a register.
+
+## Inlined callers, and a script's lines
+
+A Rust panic's 32 frames held none of the user's code, which was all inlined, and a Python price was explained by 39 steps in the interpreter's C. The walk of the debug information already met each inlined call, and now keeps its line.
+
+| how to find a script's line | why not |
+|---|---|
+| Read CPython's frames from outside, by its debug information | Contrail would have to know one version's structures and its table of lines, and again for each other interpreter. |
+| Have the interpreter store its line as it runs | It slows every recorded service, for the sake of a rare question. |
+| **Call a function of the guest in the replay, and undo its stores** | Chosen. CPython's takes 30 lines, and uses the interpreter's own decoder. A fault or a call in it only leaves the line unknown. |
+
+It costs one more plain replay of the stretches that hold steps, and only for a program that has the function.

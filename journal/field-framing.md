@@ -24,3 +24,19 @@ Expressions for framing match lines, and not the stream, so that the result cann
 
 **Tests.** Those of the guesses are gone, since they asserted that a later reply names *only* its customer: `a_reply_that_a_later_request_overtakes_names_its_own_customer`, `a_request_that_gets_no_reply_is_not_named_with_later_ones`,
 `a_reply_to_one_of_several_requests_names_all_their_customers` and `a_reply_takes_its_field_from_the_latest_match_on_its_connection`. The two tests of split values became `a_field_is_read_though_events_split_it`.
+
+## The last guesses
+
+| guess | what replaced it |
+|---|---|
+| A message begins at the start of a line or of an event. | On a connection, a further reading has no anchors, and adds its values. If two of its matches overlap, as `ann` and `nn` do for `^\w+`, naming every suffix would say nothing, so the value is `(unknown)`, which every `--within` lists. |
+| No match is longer than 64 KiB, or than 2 KiB across a seam of a framed body. | Both now use one scanner. It holds 1 MiB, and then says `(unknown)`. Holding everything would have refused questions about long connections. |
+| A bare guest's channel with no early newline has whole messages. | It is read both ways. So `to=ann` before `to=bob` also reads as `annto`, unless a `$` says that values end with their events. |
+
+The derived expression cannot see that `(?s)POST.*?to=(\w+)` has ended, since a longer text would fit too. Every long connection would then have been `(unknown)`. So once 4 KiB are unsettled, a lazy DFA says which matches have reached a dead state.
+
+**One row stays, since nothing can decide it.** `to=ann noreply`, `to=bob`, a reply, `to=cy`, and two replies has the bytes and the order of AN1, in which three requests get one reply each. A framing of lines must be exact for AN1, so it is wrong for the other.
+Giving every reply of a pipeline all of its values would mend this case, and end the use of the framing. It would still believe a late surplus reply that is followed by a missing one.
+A second option that says "one reply each" would only give the same declaration another name.
+
+Two tests had events that end in a value, and demanded the third guess. Their events now end with a semicolon, and `a_value_may_go_on_in_the_next_event_of_a_channel_without_lines` has the old input.

@@ -134,7 +134,7 @@ Another check found that a follower which the run's start overtook twice was pau
 
 ## The second measurement
 
-[The benchmarks](../docs/internals/benchmarks.md#runs-that-grow) have the commands and the figures. There was time for one run of each, and not for three pairs.
+[The benchmarks](earlier-documents/benchmarks-in-detail.md#runs-that-grow) have the commands and the figures. There was time for one run of each, and not for three pairs.
 
 **A takeover** fell from 26.5 to 10.9 s. The short first epoch should account for some of that, but there were also eight services in place of twenty.
 
@@ -251,7 +251,7 @@ Every benchmark now refuses a generated run that is over a tenth short. The earl
 
 ## The fourth measurement
 
-[The benchmarks](../docs/internals/benchmarks.md#an-incident-on-growing-runs) have the command and the main figures. The first run of `363c7e0` had a busy host: its cores waited 199 s, against 5 to 17 s in the others. That run also has its worst narrow p99.
+[The benchmarks](earlier-documents/benchmarks-in-detail.md#an-incident-on-growing-runs) have the command and the main figures. The first run of `363c7e0` had a busy host: its cores waited 199 s, against 5 to 17 s in the others. That run also has its worst narrow p99.
 
 | seconds, for seeds 82201 to 82203 | `363c7e0` | `5ecbfc6c` |
 |---|---|---|

@@ -1,7 +1,7 @@
 # The linked graph: linking it, storing it and reading it
 
 **Problem.** Every query crossed every summary again, and all-to-all never finished at full size. A prototype showed that one graph from all inputs to all outputs
-is smaller than the recording. But it was linked serially, at the event grain only, and walked each row by itself. [The format](../docs/internals/graph-format.md) says what is stored now, and [a later entry](reading-the-graph.md) how the reader has changed.
+is smaller than the recording. But it was linked serially, at the event grain only, and walked each row by itself. [The format](../crates/core/graph/FORMAT.md) says what is stored now, and [a later entry](reading-the-graph.md) how the reader has changed.
 
 Figures are single runs of `crates/core/graph/examples/graph_costs.rs`, under `data` unless stated, with the graph in memory. Times are CPU seconds on 32 shared cores under a load of
 20 to 100, so they are rough, and pairs were not always taken at the same load. Sizes and counts are exact. Nothing here ran on a cluster or above 1e11 instructions.

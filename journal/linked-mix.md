@@ -9,7 +9,7 @@ Each further policy needs a graph of its own, so only `data` was asked, as at fu
 
 ## Every run
 
-[The benchmarks](../docs/internals/benchmarks.md#the-linked-mix) have the command. The versions ran in turn on 32 cores, each time on a fresh cluster of four nodes. Both read recordings that 0.1.0 had made, of 4,171, 330 and 538 MiB.
+[The benchmarks](earlier-documents/benchmarks-in-detail.md#the-linked-mix) have the command. The versions ran in turn on 32 cores, each time on a fresh cluster of four nodes. Both read recordings that 0.1.0 had made, of 4,171, 330 and 538 MiB.
 
 | seconds | `363c7e0` | `159b0ff1` |
 |---|---|---|

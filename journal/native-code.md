@@ -52,3 +52,18 @@ between the halves of a far call. Native code must match the interpreter's state
 `CONTRAIL_SEEDS=12000` (24,000 guests) passed. Even so, `scripts/mutate` found two holes. No test moved a base register out of
 memory in mid-block, so a guard that outlived its base went unnoticed. And native code had come to hide the interpreter's own
 taint rules from the engine's tests. Guests that stray over the edges of memory, and a run without native code, now catch both.
+
+## Programs of any size
+
+Only the code within 4 MiB of the entry point was compiled, and the kit puts that point near the end. So CPython with its libraries was interpreted, with no word of it.
+
+| option | why not |
+|---|---|
+| Raise the limit | A segment may hold 256 MiB of constants, and each listed word costs about 300 bytes. |
+| Compile only the pages that have run, and again when more do | It would shorten the start too, and is the next thing to try: a first question about a Python run spends about 20 s of CPU on compiling. But code that is in use would have to be replaced, and a branch to a page that is not compiled makes every register live. |
+| **Windows of up to 8 MiB, each compiled when it is first reached** | Chosen. It depends only on the program, and a program of up to 8 MiB is compiled just as before. |
+
+A larger program is cut where its code meets its constants, which are told apart by whether 64 KiB hold a `ret`. That choice costs only time if it is wrong. A jump between two windows returns to Rust.
+
+**A short run of a large program is not compiled.** A question about a Rust run of a million instructions took 3 s, nearly all of it for compiling. A recording now tells its replays to interpret if it has under 64 instructions for each word of a program of over 256 KiB.
+The two cost the same at about 450, so this covers only the clear cases.

@@ -54,3 +54,16 @@ Most of the byte grain's text is a few reports, which a sample hits or misses. T
 **Slow readers.** A stored answer never waits for its reader. An on-demand one must, and a suspended task keeps its memory. So a range is computed in slices. A reader
 that names no last sink gets a first slice of about 4 MB, since the page wants only a screenful, and each later one may be 16 times longer. A slice that has waited 20 s for its reader is dropped.
 Under that load, the first rows of the 8.1 GB came in 0.17 s, and four streams read it all in 17 s, with the nodes' fronts at 9, 11 and 12 core-seconds.
+
+## Linked answers of over 8 GB of text
+
+All-to-all at full size has 300 GB of text, but only 30 GB of sets. So it wrote 300 MB of sets before it was sampled, and any answer below 320 GB of text was stored and hashed whole, at about 1 GB a second on one coordinator.
+The graph is the compact form of such an answer already. So a linked answer now has a limit of its own on its text, `linked_answer_text`.
+
+| option | |
+|---|---|
+| sample first, and start the query only then | Not built. The job has been admitted and has begun, and a query that proves small would have waited for the history of its last sinks |
+| **start the sample at once, beside the query, if the plan reads much of the graph** | Chosen. A stored byte of rows makes about 4.5 bytes of text on `routing`, and a sample starts if eight would pass the limit |
+| always finish the sample | Its last stripes need the whole run's history, which would take about a minute at full size. So it ends five seconds after its start, once the stripes so far prove the answer too large |
+
+Rows lengthen as a run goes on, so an estimate from a sample that was cut short is too low.

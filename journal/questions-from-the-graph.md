@@ -3,7 +3,7 @@
 **Problem.** A question about the state or about branches replayed the run from its sources to its sinks, even on a linked recording. At 1e10 instructions `why` took 12 s, and that grows with the run.
 
 Such a question needs two things. One is what happens between the last cut and its sinks, which no graph holds. The other is the sources of the locations that this draws on at the cut.
-The graph's [changes](../docs/internals/graph-format.md#changes) name those, but a link named only the locations that lead to some output. A counter that only a branch reads had no name.
+The graph's [changes](../crates/core/graph/FORMAT.md#changes) name those, but a link named only the locations that lead to some output. A counter that only a branch reads had no name.
 
 | option | |
 |---|---|

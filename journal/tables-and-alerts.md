@@ -15,3 +15,14 @@ on `== 0` would stay silent, so a recording rule counts a process that was seen 
 **A wrong guess.** We gave `contrail_degraded` a condition for a lack of etcd, and promtool's test of it passed. A real Prometheus never saw it:
 a node that lacks etcd cannot check a token, so it refuses the scrape. We left that so, since a revoked token must stop working, and let
 `up` tell. Since then the test has a real Prometheus read every series that a rule names.
+
+**One CSV for every reader.** A spreadsheet ran a client's `=1+1`. The first fix added `--format spreadsheet`, which left the obvious option unsafe. No cell can be both the bare text for `sqlite3` and inert for Excel, so the text must be encoded, and the question is how.
+
+| option | why not |
+|---|---|
+| An apostrophe only where a spreadsheet would change the text | Which texts those are depends on the program and its language: `MAR1`, `TRUE`, `1/2`. And a `like 'SET%'` would silently miss just the marked ones. |
+| An apostrophe before every text | A spreadsheet that expects semicolons also begins cells within the text. Marks there cannot be removed again without a regular expression, which `sqlite3` lacks. |
+| A safe text, and a column of hex beside it | It triples the file. |
+| **A JSON string** | Chosen. It begins with a quote, has no tab or line break, can escape a semicolon, and every reader has a decoder. |
+
+The second format is gone. So are the `_time_ns` columns of CSV, which Excel rounded, and which only repeated the time.

@@ -181,9 +181,69 @@ The next run, alone on the machine, took 1,218 s: 338 for the build, 306 for the
 sixteen other clusters ran at once, and its storage daemons needed over 3 s for a heartbeat. Alone it passes in 69 s, on four cores. A read now waits for a write to the store, so a store that is starved for a minute fails
 a command that it used to spare. The limits went from 13, 9 and 4 clusters to 10, 6 and 3, and the heaviest tests count for more. **The target of 15 minutes is missed.**
 
+### A run on a starved host
+
+A run of `dbde7812` did not end in 90 minutes. The virtual machine's host took much of its time, so the part before the clusters took about 27 minutes in place of 11. The fixed limits then ran as many clusters as ever, at a load of 400.
+A read of etcd took 100 to 250 ms, campaigns failed before their first fault, and about a quarter of the cluster tests ended in an hour. On the same machine, later and ten at a time, 414 of those 415 tests passed.
+
+| option | |
+|---|---|
+| Lower limits | They would slow every run, and some host is slower still. |
+| Longer time limits in the tests | Those are the promises. |
+| The kernel's figure for CPU pressure | It is a mean over ten seconds, and a test begins every second. |
+| **Begin a test only while 15% of the cores are idle** | Chosen, as `scripts/when-cores-are-idle`. Stolen time does not count as idle. Two tests may always run. |
+
+On a quiet host the clusters then took 789 s, and all 417 tests passed. In a second run the host took 30 to 40% of the time, and **the rule held little back:** threads queued on the stolen cores while others stood idle,
+so sixteen tests ran at a load of 350. The first 143 took 2.7 times as long as usual, and none failed. For four minutes we let each stolen second cancel half a second of idle time.
+The load fell to 200, but the next 31 tests took 3.7 times as long, which leaves too little of the 90 minutes. We did not keep that. **A host that is slower still can fail the run again,** and only less work would mend that.
+
+A cluster's load also shows only seconds after its start, so about ten tests begin before the first is held back.
+
+### A second run on a starved host
+
+The next run did not end in 90 minutes either. It reached 263 of 417 cluster tests, and two campaigns failed on their time limits. An idle cluster costs CPU for as long as it lives, so once the host gives fewer cores than the clusters idle on, nothing ends.
+
+| option | |
+|---|---|
+| Keep the clusters' files in memory | At 25% steal an `fsync` took 4 ms, which is only four times a wake-up. And nodes treat summaries on a `tmpfs` differently, so the tests would miss the usual path. Not tried. |
+| **Keep the build from one job to the next** | Chosen, as `.ci/run-in`. The build is 8,300 of the run's 28,000 core-seconds. A machine that has never run it builds everything. |
+| **Run fewer clusters the more the host steals** | Chosen, as `scripts/pace-tests`, which replaces the wait for idle cores. That looked at half a second, and soon found a lucky one. The new rule looks at 30 s, and goes from 19 places down to 7. |
+| **Run half as many of the other tests at once** | Chosen. They reached a load of 150, at which the catalog's tests meet a slow etcd. |
+
+Held to seven places, beside other work that kept the cores 85% busy, all 417 cluster tests passed in 2,427 s. For the first 17 minutes of that, the old rule for idle cores held them to two places, so seven are now always given.
+With all these changes, `1050f1ad` passed in 2,342 s, though the host stole 50 to 70% of the busy time during the last 13 minutes. The clusters took 1,318 s. The other tests took 584 s, where they had taken 355 to 390.
+
+Of the two whole runs before the last, one passed in 2,124 s with up to 48% stolen, and the other failed two tests:
+
+| test | cause | mend |
+|---|---|---|
+| a coordinator whose lease has lapsed goes on | The query ended just after its node woke, and one failed try to write its key again made it begin anew. By reading, a lease that was being granted during the pause looked new. | The system's: the end now tries for 4 s. Our first guess was a race with the periodic check, which a second reader showed to be impossible. The failure was not reproduced. |
+| a rebuild reads three objects of each recording | It counted 33 reads for 31, and passed 24 repeats. **The cause is unknown.** | The test now counts on a copy of the store, with one member of etcd, and names what was read. A second reader found it as strict, though it no longer has three members. |
+
 ### Faults that land by luck
 
 `until_a_fault_strikes` repeats a trial whose fault came after the query's end, and checks the answer of every trial. A pause point would have to hold a replay inside an executor. The scheduler rightly moves a replay that stands still,
 and so the test could no longer tell that its own fault had moved the work. The retries stay. In one run of each of the six tests that use them, no trial missed.
 
 The long sleeps stay too. Each shows that something does not happen for a time, such as the 33 s for which a download may pause, so there is no event to wait for.
+
+## Tests that went with the fourth design
+
+Of the 2,015 tests' names at `7e6c23d1`, 75 are gone: 74 of Rust, one of the page, and none of Python. There are now 2,238. A model that wrote none of the changes traced each name to the commit that removed it.
+
+| commits | tests | what became of them |
+|---|--:|---|
+| `c9f24c29`, `cbe846cb` | 22 | They went with etcd's backups and the repairs of its files (P57). `cluster/disposable.rs` and tests of restoring old backups took their place. |
+| `10ea5b0b`, `ae702d16` | 13 | They went with the nodes' disk spools and with serving while the store is away (P322), or were rewritten for the metadata log. |
+| `17c8c0bc`, `9f443411`, `d543a7c6` | 10 | They tested guesses about `--field`, peers and silent runs. Tests of the rules that do not guess replaced them. |
+| `601415ff` | 5 | They were rewritten for blocking writes and stops as on Linux (P222). |
+| `925fb712` | 5 | They went with the support for nodes of earlier releases (P58). |
+| `967a392b`, `2d4aa068`, `dd82c736`, `fe141ca0` | 9 | They were rewritten for the new behaviour of fresh snapshots, the clock and rot (P80), which each commit explains. |
+| eight others | 11 | They were renamed, or have a counterpart in the new code. |
+
+Two went with no reason of their own:
+
+- `an_entry_that_just_misses_a_round_is_in_the_store_within_five_seconds` was the only test of **P70's five seconds.** It has been written again, for the entries whose responses do not wait for the store.
+- `an_etcd_that_goes_back_to_before_the_ledger_began_gets_its_entries` has no counterpart. Other rollbacks, and an emptied etcd, are still tested.
+
+No other promise was found to have lost its only test. This check compared names and read commits, and did not compare the assertions of the tests that kept their names.

@@ -17,7 +17,7 @@ No figure at 3e12 instructions came from the third design, and one machine canno
 | Do 48 services stay linked on 64 cores, which is the share of 300 on 400? | 64 |
 | Has an incident on a growing run a narrow p99 of 3 s? The run is as long as a follower can link while the true recording is made. | 64 |
 
-[benchmarks.md](../docs/internals/benchmarks.md#the-full-size) has the machines and the verdicts. The mixes ran as `contrail-bench mix --cluster --uploaded`. The rest ran from a script that calls `contrail submit` and
+[benchmarks.md](earlier-documents/benchmarks-in-detail.md#the-full-size) has the machines and the verdicts. The mixes ran as `contrail-bench mix --cluster --uploaded`. The rest ran from a script that calls `contrail submit` and
 `contrail results`, and hashes the text, since `first`, `growing` and `incident` cannot use a given cluster. Core-seconds are the nodes' and their executors', by their metrics, and leave out gateways and tunnels.
 
 The machines were held for two hours, and 800 cores for 17 minutes of those: 680 core-hours in all.

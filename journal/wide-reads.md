@@ -59,3 +59,44 @@ What is left of the window is decoding: runs 26%, checks 15% and zstd 14%. Each 
 | the same | 34 | 6.1 | 0.25 |
 
 So only sharing the first phase can gain much, and that is still not built.
+
+## Fewer parts, a sieve and a join
+
+At full size a window cost 450 core-seconds against a floor of 14, and all-to-all never ended. Its parts each decoded the same history, and its table from positions to events did not fit, so each batch decoded that again.
+
+These are CPU seconds of the reader alone, for `routing` at 1e11 in a plan for 32 cores, on a machine that other work kept full. Repeats differ by a tenth. Every SHA-256 that was compared matched that of `87d7841e`.
+
+| change | query | before | after | |
+|---|---|--:|--:|---|
+| sift runs while they are decoded (`records/sieve.rs`) | a window in one part | 3.5 | 2.8 | 294 MB read fell to 187, since rows are read once |
+| the same | the window in 27 parts | 7.8 | 7.0 | most of that is history, whose references to other unions all pass the sieve |
+| a part's history may cost three times its own work, not eight, and counts all lasting unions | the window | 7.0 | 3.8 | 27 parts became 9, and 694 MB 293. The longest part grew from 0.8 s to 1.0 |
+| join with the events (`read/join.rs`) | one late part of 256 of all-to-all, in 37 MiB | 12.3 | 2.6 | 742 round trips became 201 |
+| overlap the waits of 128 look-ups of events | four parts of all-to-all, in 1 GiB | 20.5 | 18.4 | |
+
+With 4, 8, 12 and 16 equal parts the window took 3.4, 3.9, 5.0 and 5.5 s, and its longest part 1.3, 1.0, 0.85 and 0.8 s. One report among its sinks sets that floor.
+
+**All-to-all with enough memory gains little, and its aim of 0.6 is missed.** In 8 parts it took 115 s against 132 in 34, while its longest part grew from 8 s to 21. So history is only a sixth of it, and it keeps most of its parts.
+The rest is spread thinly: finding events 19%, walking and unpacking the history 20%, and decoding and checking 14%. Each of those waits for memory at random places.
+
+*Wrong guesses.* `number_at` had 29% of the samples, so we expected prefetching to gain a quarter. It gained a tenth, and the samples moved to the prefetches. Huge pages for the whole heap gained nothing.
+
+## Bridges
+
+A part still read every lasting union between its first source and its rows, though most outlast only a few segments. A link now flattens them again for each group of segments, and keeps those that a later segment can name (`link/bridge.rs`).
+
+These are CPU seconds of the reader on one graph of `routing` at 1e11, with its bridges ignored and used, in the same minute. The SHA-256 is the same in each pair. Windows are in minutes of a run of 360.
+
+| query | without | with | MB read | the longest part, s |
+|---|--:|--:|---|---|
+| inputs 120 to 125, outputs 180 to 240, in 9 parts | 5.1 | 4.6 | 480 → 419 | 0.65 → 0.64 |
+| the same as planned: 10 parts, then 15 | 5.2 | 5.7 | 506 → 571 | 0.66 → 0.49 |
+| inputs 10 to 15, outputs 300 to 360, in 9 parts | 10.9 | 6.3 | 938 → 501 | 1.26 → 0.75 |
+| the same as planned: 5 parts, then 11 | 6.9 | 7.2 | 607 → 575 | 1.70 → 0.82 |
+| part 251 of 256 of all-to-all | 2.8 | 2.2 | 142 → 97 | |
+
+So the plan spends the gain on more parts and a shorter wait. The first window crosses few segments and gains little, since a group helps only if it lies wholly between the sources and the rows.
+
+The six bridges take 54 MB, which is 2% of the graph, and about 20 of the link's 1,400 CPU seconds. Each is made in a task that writes a bucket, which then takes 3 to 5 s instead of 0.7. That is the link's last wave, so it can end that much later. We have not timed that on idle cores.
+
+This graph was made by the linker with shorter epochs, and has 171 MB of lasting unions where the graph of the section above had 132. That is the likely reason why the first window costs 5.2 s here without bridges, and 3.8 to 4.2 s there.

@@ -315,3 +315,17 @@ tests:
               summary: A live run is no longer linked as it arrives.
               runbook: a live run's graph falls behind
       - { alertname: ContrailFollowerStopped, eval_time: 140m, exp_alerts: [] }
+
+  - name: a watch that catches up, and then one that does not
+    interval: 1m
+    input_series:
+      - { series: 'contrail_watches_behind{instance="alpha"}', values: 1x5 0x9 1x20 }
+    alert_rule_test:
+      - { alertname: ContrailWatchBehind, eval_time: 20m, exp_alerts: [] }
+      - alertname: ContrailWatchBehind
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: A watch for leaks is more than a minute behind.
+              runbook: a watch falls behind

@@ -182,6 +182,14 @@ groups:
           summary: A live run is no longer linked as it arrives.
           runbook: a live run's graph falls behind
 
+      - alert: ContrailWatchBehind
+        expr: max(contrail_watches_behind) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A watch for leaks is more than a minute behind.
+          runbook: a watch falls behind
+
       - alert: ContrailQueriesFailed
         expr: sum by (code) (increase(contrail_queries_failed_total[15m])) > 0
         labels: { severity: warning }

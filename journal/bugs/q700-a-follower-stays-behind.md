@@ -1,6 +1,6 @@
 # Q700: a follower that is minutes behind stays behind
 
-Open. It breaks P100, and costs time but no answer. The test is `a_follower_that_is_minutes_behind_catches_up_beside_cold_queries`.
+Mended in 0.4.0, by [giving the backlog to waves](../live-answers.md#a-long-backlog) that go before cold queries. It broke P100, and cost time but no answer. The test is `a_follower_that_is_minutes_behind_catches_up_beside_cold_queries`.
 
 ## How it was shown
 

@@ -53,29 +53,50 @@ def test_a_table_is_the_same_here_in_parquet_and_in_csv(
     assert from_parquet.schema.metadata == table.schema.metadata
     assert duckdb.read_parquet(str(folder / "a.parquet")).shape == table.shape
     from_csv = pyarrow.csv.read_csv(
-        folder / "a.csv",
-        parse_options=pyarrow.csv.ParseOptions(newlines_in_values=True),
-        convert_options=pyarrow.csv.ConvertOptions(column_types=table.schema),
+        folder / "a.csv", convert_options=pyarrow.csv.ConvertOptions(column_types=table.schema)
     )
-    assert from_csv.cast(table.schema) == table
+    assert from_csv.column_names == [it for it in table.column_names if "_time_ns" not in it]
+    for column in from_csv.column_names:
+        if column.endswith("_text"):
+            assert list(map(json.loads, from_csv[column].to_pylist())) == table[column].to_pylist()
+        else:
+            assert from_csv[column] == table[column]
 
 
-@pytest.mark.parametrize("form", ["csv", "spreadsheet"])
-def test_a_csv_file_is_that_of_the_command(link: str, run: Run, folder: Path, form: str) -> None:
+def test_a_csv_file_is_that_of_the_command(link: str, run: Run, folder: Path) -> None:
     answer = contrail.connect(link).recording("morning").query(QUERIES["bytes"])
-    answer.to_csv(folder / "own.csv", events=True, spreadsheet=form == "spreadsheet")
-    options = ["--format", form, "--out", "command.csv", "--with-events", "--jobs=2"]
+    answer.to_csv(folder / "own.csv", events=True)
+    options = ["--format", "csv", "--out", "command.csv", "--with-events", "--jobs=2"]
     run("query", "morning", "--spec", "-", *options, input=json.dumps(QUERIES["bytes"]))
     written = (folder / "own.csv").read_bytes()
     assert written == (folder / "command.csv").read_bytes()
     assert b"\0" not in written
-    assert (b",'1" in written) == (form == "spreadsheet")
 
 
-def test_a_spreadsheet_that_expects_other_separators_finds_no_formula(tmp_path: Path) -> None:
-    table = pa.table({"text": ['a;=1\t "@2\r\n-3;4']})
-    write_csv(table.to_reader(), tmp_path / "table.csv", spreadsheet=True)
-    assert (tmp_path / "table.csv").read_bytes().endswith(b"""\n"'a;'=1\t' ""@2\r\n'-3;4"\n""")
+def test_pandas_reads_the_texts_that_a_spreadsheet_must_not_run(tmp_path: Path) -> None:
+    texts = ["=1+1", "0171", "NA", "", "Köln", 'a;=1\t "@2\r\n-3;4']
+    write_csv(pa.table({"text": texts}).to_reader(), tmp_path / "table.csv")
+    lines = (tmp_path / "table.csv").read_text().splitlines()
+    assert [lines[1], lines[-1]] == ['"""=1+1"""', r'"""a\u003b=1\t \""@2\r\n-3;4"""']
+    assert list(pd.read_csv(tmp_path / "table.csv").text.map(json.loads)) == texts
+
+
+def test_the_ends_are_those_of_the_rows_and_are_counted_alike(link: str) -> None:
+    recording, query = contrail.connect(link).recording("morning"), QUERIES["events"]
+    whole, ends = recording.query(query), recording.query(query | {"ends": True})
+
+    def members(runs: list[tuple[int, int]]) -> set[int]:
+        return {member for first, last in runs for member in range(first, last + 1)}
+
+    rows = list(whole.rows())
+    assert members(ends.ends().sinks) == {row.sink for row in rows} != set()
+    assert members(ends.ends().sources) == members([run for row in rows for run in row.sources])
+    assert ends.groups("input", "channel") == whole.groups("input", "channel")
+    assert ends.groups("output", "minute") == whole.groups("output", "minute")
+    with pytest.raises(ValueError, match="asks for rows"):
+        whole.ends()
+    with pytest.raises(ValueError, match="only for its ends"):
+        ends.to_arrow(events=True)
 
 
 def test_a_table_says_what_the_canonical_answer_and_the_events_say(link: str, run: Run) -> None:

@@ -2,6 +2,7 @@
 
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -77,7 +78,7 @@ def test_a_search_covers_every_recording_that_fits_or_raises(client: contrail.Cl
     with pytest.raises(contrail.ContrailError, match="nothing was searched"):
         list(client.search("9999", names="relay-*", since="2026-03-02"))
     assert list(client.search("9999", names="relay-*", expect=["relay-back", "relay-front"]))
-    with pytest.raises(contrail.ContrailError, match="recordings that fit: relay-middle"):
+    with pytest.raises(contrail.ContrailError, match="those that match: relay-middle"):
         list(client.search("9999", names="relay-*", expect="relay-middle"))
 
 
@@ -115,3 +116,31 @@ def test_a_flow_into_what_is_not_saved_raises_unless_a_part_will_do(
     assert flow.groups("peer", partial=True) == {"10.0.1.2:7000": 1}
     for name in ["short-front", "short-back"]:
         run("recordings", "delete", name, "--cluster", str(cluster))
+
+
+def test_a_secret_that_reaches_another_customer_is_a_leak(
+    client: contrail.Client, cluster: Path, folder: Path, run: Run
+) -> None:
+    messages = [(CONTROL, "open 100 192.0.2.1 4000 10.0.0.1 80 1\n"), (100, "to=ann card=1111")]
+    messages += [(CONTROL, "open 101 192.0.2.2 4000 10.0.0.1 80 1\n"), (101, "to=bob")]
+    (folder / "leaky.bin").write_bytes(traffic([*messages, (100, " card=2222")]))
+    destination = ["--upload", "leaky", "--cluster", str(cluster)]
+    run("record", "relay.elf", "--traffic", "leaky.bin", *destination)
+    leaky = client.recording("leaky")
+    [leak] = leaky.leaks(r"card=(\d+)", field=r"to=(\w+)")
+    assert (leak.kind, leak.owners, leak.recipients) == ("certain", ["ann"], ["bob"])
+    assert (leak.input.text, leak.output.peer) == (" card=2222", "192.0.2.2:4000")
+    assert len(list(leaky.leaks(r"card=(\d+)"))) == 2
+    assert len(list(leaky.query({}, matching=r"card=(2+)").rows())) == 4
+    question = ["--secret", r"card=(\d+)", "--field", r"to=(\w+)", "--cluster", str(cluster)]
+    assert "A secret of ann reached bob" in run("leaks", "leaky", *question)
+
+    watch = client.watch("leaky", r"card=(\d+)", field=r"to=(\w+)", from_start=True)
+    deadline = time.monotonic() + 300
+    while not (alerts := [alert for alert in watch.alerts() if alert.kind == "leak"]):
+        assert time.monotonic() < deadline, "the watch finds nothing"
+        time.sleep(0.1)
+    assert [(one.input, one.output) for one in alerts] == [(leak.input.number, leak.output.number)]
+    assert [one.id for one in client.watches()] == [watch.id]
+    watch.delete()
+    assert client.watches() == []

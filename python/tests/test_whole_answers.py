@@ -106,3 +106,16 @@ def test_an_authority_may_be_indented_and_a_path_in_its_place_is_named() -> None
     for text in ["/etc/contrail/ca.pem", ""]:
         with pytest.raises(ValueError, match="`ca_certificate` must hold"):
             contrail.Client(["https://localhost"], "token", text)
+
+
+def test_a_rerun_shows_the_replies_that_differ(echo: contrail.Recording, folder: Path) -> None:
+    assert echo.rerun(folder / "echo.elf").differences == []
+    changed = echo.rerun(replace=[("tide", "time")], input=4)
+    assert [(it.kind, it.input) for it in changed.differences] == [("reply", 4)]
+    assert changed.differing["replies"] == 1 and changed.end == "exit"
+    with pytest.warns(UserWarning, match="no input has 'absent'"):
+        echo.rerun(replace=[("absent", "")])
+    with pytest.warns(UserWarning, match="budget"):
+        assert echo.rerun(instructions=10).end == "over_budget"
+    with pytest.raises(contrail.ContrailError, match="is no guest"):
+        echo.rerun(b"#!/bin/sh")

@@ -50,12 +50,13 @@ class Cluster:
         return self.client("submit", self.recording, "--spec", spec, *options).strip()
 
     def start_linking(self):
-        command = [self.program, "link", self.recording, "--cluster", self.folder / "client.toml"]
+        command = [self.program, "link", self.recording, "--policy", "data"]
+        command += ["--cluster", self.folder / "client.toml"]
         return subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
     def remove(self):
         """Waits for the link that follows a first query, so that the workers are idle afterwards."""
-        self.client("link", self.recording)
+        self.client("link", self.recording, "--policy", "data")
         self.client("recordings", "delete", self.recording)
 
     def status(self, query):

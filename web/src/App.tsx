@@ -2,13 +2,16 @@ import { useQueryClient } from "@tanstack/react-query";
 import { useEffect, useRef, useState } from "react";
 import { adjust, go, link, unescaped, useAddress } from "./address";
 import { QueryView } from "./answer/QueryView";
+import { IS_LOCAL } from "./api/client";
 import { signOut } from "./api/signOut";
 import { useToken } from "./api/token";
 import { useKeys } from "./keys";
 import { ClusterView } from "./lists/ClusterView";
+import { LeaksView } from "./lists/LeaksView";
 import { QueriesView } from "./lists/QueryTable";
 import { RecordingsView } from "./lists/RecordingsView";
 import { SearchView } from "./lists/SearchView";
+import { WatchesView, WatchView } from "./lists/WatchesView";
 import { Asking } from "./parts/Asking";
 import { Choice } from "./parts/Choice";
 import { Help } from "./parts/Help";
@@ -17,7 +20,7 @@ import { SignIn } from "./parts/SignIn";
 import { RecordingView } from "./recording/RecordingView";
 import { capitalized } from "./words";
 
-const SECTIONS = ["recordings", "queries", "cluster", "search"];
+const SECTIONS = ["recordings", "queries", "cluster", "search", ...(IS_LOCAL ? [] : ["watches"])];
 const COPIED_MILLISECONDS = 1500;
 
 export function App() {
@@ -41,6 +44,8 @@ function View({ section, id }: { section: string; id?: string }) {
   if (section === "recordings")
     return id ? <RecordingView id={unescaped(id)} /> : <RecordingsView />;
   if (section === "queries") return id ? <QueryView id={id} /> : <QueriesView />;
+  if (section === "leaks" && id) return <LeaksView id={unescaped(id)} />;
+  if (section === "watches") return id ? <WatchView id={id} /> : <WatchesView />;
   if (section === "search") return <SearchView />;
   if (section === "cluster") return <ClusterView />;
   return (

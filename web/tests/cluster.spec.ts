@@ -13,6 +13,7 @@ import {
   photograph,
   recordBlend,
   recordEcho,
+  recordLeak,
   region,
   search,
   signIn,
@@ -235,4 +236,24 @@ test("running queries show their graph or their epochs", async ({ page, cluster,
         expect((await reply.json()).epochs.length).toBeGreaterThan(0);
       }
     }));
+});
+
+test("a watch raises an alert, whose links lead to the leak", async ({ page, cluster, folder }) => {
+  await cluster.contrail("upload", await recordLeak(folder), "--name", "leaky");
+  await page.goto(`${cluster.urls[0]}/#/watches`);
+  await signIn(page, cluster.token);
+  await page.getByLabel("Service").fill("leaky");
+  await page.getByLabel("Secret").fill("card=(\\d+)");
+  await page.getByLabel("Customer").fill("to=(\\w+)");
+  await page.getByLabel("Past outputs too").check();
+  await button(page, "Watch").click();
+  const alert = region(page, "Alerts").getByRole("link", { name: /reached another customer/ });
+  await expect(alert).toBeVisible();
+  const id = page.url().split("/").at(-1) ?? "";
+  await alert.click();
+  await expect(region(page, "Leak")).toContainText("A secret of ann reached bob");
+  const { alerts } = JSON.parse(await cluster.contrail("watch", "alerts", id, "--json"));
+  await page.goto(`${cluster.urls[0]}/${new URL(alerts.at(-1).link).hash}`);
+  await expect(region(page, "Leak")).toContainText(/A secret reached an output.*card=2222/s);
+  await cluster.contrail("watch", "delete", id);
 });

@@ -7,8 +7,7 @@ import { asyncBufferFromFile, parquetReadObjects } from "hyparquet";
 import { button, message, PROGRAM, record, run, serve, test } from "./harness";
 
 const FORMATS = {
-  spreadsheet: "CSV for spreadsheets",
-  csv: "CSV for programs",
+  csv: "CSV",
   parquet: "Parquet",
 };
 
@@ -87,14 +86,14 @@ test("a table that is too large is refused at once, with a command that works", 
   expect((await readFile(out, "utf8")).trimEnd().split("\n")).toHaveLength(1_200_001);
 });
 
-test("a table for spreadsheets says that it is UTF-8", async ({ page, folder }) => {
+test("a CSV table says that it is UTF-8, and has no formula", async ({ page, folder }) => {
   const city = await record(join(folder, "city"), "tests/echo.c", [message(0, 7, "Köln;=1")]);
   await serve(city, async (link) => {
     await open(page, link, { grain: "event" });
     const download = page.waitForEvent("download");
-    await button(page, FORMATS.spreadsheet).click();
+    await button(page, FORMATS.csv).click();
     expect(await readFile(await (await download).path(), "utf8")).toMatch(
-      /^\ufeffsink.*"'Köln;'=1"/s,
+      /^\ufeffsink.*"""Köln\\u003b=1"""/s,
     );
   });
 });
@@ -105,7 +104,7 @@ test("different tables are saved under different names", async ({ page, uiLink }
     await open(page, uiLink, { sinks: [{ events: [event, event] }] });
     for (const withEvents of [true, false]) {
       await page.getByRole("checkbox").setChecked(withEvents);
-      for (const label of [FORMATS.csv, FORMATS.spreadsheet]) {
+      for (const label of Object.values(FORMATS)) {
         const download = page.waitForEvent("download");
         await button(page, label).click();
         names.add((await download).suggestedFilename());

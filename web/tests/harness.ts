@@ -1,6 +1,7 @@
 // Real servers for the tests, and a page that fails its test if it breaks a rule.
 
 import { execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir, userInfo } from "node:os";
@@ -8,6 +9,7 @@ import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import { type APIResponse, test as base, expect, type Locator, type Page } from "@playwright/test";
+import { CONTROL_CHANNEL } from "../src/words";
 
 export const PROGRAM = process.env.CONTRAIL ?? resolve("../target/debug/contrail");
 /** The first of the locks that bound how many clusters start at once: see `StartSlot` in Rust. */
@@ -60,6 +62,20 @@ export function recordEcho(folder: string, parcels = PARCELS): Promise<string> {
     "tests/echo.c",
     messages,
   );
+}
+
+/** Ann's card 1111 goes back to her, and her card 2222 goes to Bob. */
+export function recordLeak(folder: string): Promise<string> {
+  const open = (channel: number) => `open ${channel} 192.0.2.1 ${channel} 10.0.0.1 80 1\n`;
+  const traffic: [number, string][] = [
+    [CONTROL_CHANNEL, open(100)],
+    [100, "to=ann card=1111"],
+    [CONTROL_CHANNEL, open(101)],
+    [101, "to=bob"],
+    [100, " card=2222"],
+  ];
+  const messages = traffic.map(([channel, text], index) => message(index, channel, text));
+  return record(join(folder, `leaky-${randomUUID()}`), "tests/relay.c", messages);
 }
 
 /** Output 0 is a total that leaves out order 1, and output 1 says FRAUD. Then the shop crashes. */

@@ -1,7 +1,7 @@
 // A wrong choice, a voided row, a variable and a crash, each solved in the page.
 
 import { expect } from "@playwright/test";
-import { button, expectSpelled, region, search, test } from "./harness";
+import { button, expectSpelled, recordLeak, region, search, serve, test } from "./harness";
 
 test.beforeEach(({ page, shopLink }) => page.goto(shopLink));
 
@@ -46,4 +46,19 @@ test("a variable is traced by its name, and a wrong name is explained", async ({
   await expect(page.getByRole("heading", { level: 1 })).toContainText("shop.orders");
   await expect(region(page, "Value")).toContainText("cents = 250");
   await expectSpelled(region(page, "inputs"), "marked", "25070040");
+});
+
+test("a secret that reached another customer is found by its pattern", async ({ page, folder }) => {
+  await serve(await recordLeak(folder), async (link) => {
+    await page.goto(link);
+    await page.getByRole("link", { name: "Leaks" }).click();
+    await page.getByLabel("Secret").fill("card=(\\d+)");
+    await button(page, "Find leaks").click();
+    await expect(region(page, "Count")).toContainText("2 flows.");
+    await page.getByLabel("Customer").fill("to=(\\w+)");
+    await button(page, "Find leaks").click();
+    await expect(region(page, "Count")).toContainText("1 leak.");
+    await expect(region(page, "Leak")).toContainText("A secret of ann reached bob");
+    await expectSpelled(region(page, "Leak"), "marked", "22222222");
+  });
 });

@@ -31,6 +31,21 @@ const test = base.extend<object, { manyLink: string }>({
 
 test.beforeEach(({ page, manyLink }) => page.goto(manyLink));
 
+test("the ends of a query are drawn and counted, and lead back to its rows", async ({ page }) => {
+  await button(page, "What did the inputs touch?").click();
+  await button(page, "Edit").click();
+  await region(page, "Query").fill('{"sources": [{"events": [100, 299]}], "ends": true}');
+  await button(page, "Ask").click();
+  await expect(page.getByText("This shows what takes part")).toBeVisible();
+  await expect(region(page, "Picture")).toContainText(/200 inputs.*200 outputs/);
+  await expect(region(page, "outputs")).toContainText("TRACK 100;");
+  await button(page, "sift inputs").click();
+  await button(page, "channel").click();
+  await expect(region(page, "Groups")).toContainText("200 channels");
+  await button(page, "Ask for the ties").click();
+  await expect(button(page, "side by side")).toBeVisible();
+});
+
 test("Sift counts its groups, and shows every channel and minute", async ({ page }) => {
   const groups = region(page, "Groups");
   await button(page, "What did the inputs touch?").click();

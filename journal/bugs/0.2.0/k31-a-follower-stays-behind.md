@@ -1,6 +1,6 @@
 # K31. A follower that is minutes behind stays behind beside cold queries
 
-**Open, after five attempts.** It breaks P100, and costs time but no answer. It was a known issue: [Q700](../q700-a-follower-stays-behind.md) tells how it was shown.
+**Mended in 0.4.0,** after five attempts, by [waves that count as having come first](../../live-answers.md#a-long-backlog). It broke P100, and cost time but no answer. It was a known issue: [Q700](../q700-a-follower-stays-behind.md) tells how it was shown.
 
 The simulation of that entry was run with seeds 0 to 7 and eight cold clients. The table has the seconds until the lag is under a minute, with "never" for over 600.
 
@@ -18,4 +18,4 @@ The simulation of that entry was run with seeds 0 to 7 and eight cold clients. T
 
 The next guess, by reading: once stretches are spread, the follower waits for the next in order and logs nothing itself, and a small cluster has only two under way. Even with no queries it takes 124 to 364 s on three cores.
 
-**Test.** `a_follower_that_is_minutes_behind_catches_up_beside_cold_queries`, which is expected to fail.
+**Test.** `a_follower_that_is_minutes_behind_catches_up_beside_cold_queries`.

@@ -8,7 +8,7 @@
 
 **First attempt.** Each asked for a mark, so that the loss was at least noticed. Nothing came back.
 
-**Fix.** [A ledger](../../../docs/internals/catalog.md#the-ledger): each change goes to the node's disk before its reply, and to the store within seconds. A rebuild enters what etcd lacks.
+**Fix.** [A ledger](../../../docs/internals/catalog.md#the-metadata-log): each change goes to the node's disk before its reply, and to the store within seconds. A rebuild enters what etcd lacks.
 
 | way | verdict |
 |---|---|

@@ -27,6 +27,22 @@ Times never decrease, so for up to a minute the events are stamped too late.
 | **Save the largest lead, and end each filter that much later** | Chosen. It is one number, of at most a minute. |
 
 Only a manifest with a lead has format 4, so no other recording changes its ID. An earlier length is made again from a later manifest, so its `Prefix` holds its own lead.
-A number in a query's `time` is not widened, since the specification defines that. The events of the 3 s in which a larger step is doubted keep the old clock's time.
+A number in a query's `time` is not widened, since the specification defines that.
 
 `events_follow_a_short_step_back` demanded a time that decreases, which the specification forbids. `a_search_by_time_finds_the_events_that_follow_a_short_step_back` replaces it.
+
+## Searches missed the events of the 3 s after any larger step
+
+The recorder doubted a step for 3 s, in case it was undone, and meanwhile used the old clock. That was a guess about which clock was right, and it was wrong for every true correction.
+
+| option | why not |
+|---|---|
+| A shorter doubt | It is the same guess. |
+| Widen filters by the step, as for a short step back | A step can be years, and every filter of the run would then select all. |
+| Stamp the doubted events afterwards | They may be in a saved length by then, or saves would have to wait. |
+| **No doubt: an event has the time that the host's clock shows** | Chosen. The service's own logs have that time too. |
+
+Now every event's time lies between the host's clock and that plus `clock_lead`. A step back of over a minute is looked for before each event, and no longer four times a second, so no event is stamped in between.
+The cost is that a clock which is over a minute wrong for a moment divides a busy run, as it did before if that lasted 3 s. A flow that stops there says so.
+
+`events_ignore_a_wall_clock_that_is_wrong_for_a_moment` demanded the guess. `the_first_event_after_a_step_has_the_new_time` and `no_event_comes_between_a_step_back_and_the_new_recording` replace it.

@@ -17,7 +17,18 @@ from contrail.search import Search, search_parameters
 from contrail.sets import Decoder, Group, damaged, frames
 from contrail.sifting import await_answer, sifted_events, sifted_groups
 from contrail.transport import STREAM_SILENCE_SECONDS, ContrailError, Transport
-from contrail.values import Event, Framing, Grain, Grouping, KeptFrom, Policy, Row, Side, Size
+from contrail.values import (
+    Ends,
+    Event,
+    Framing,
+    Grain,
+    Grouping,
+    KeptFrom,
+    Policy,
+    Row,
+    Side,
+    Size,
+)
 
 if TYPE_CHECKING:
     import duckdb
@@ -52,6 +63,7 @@ class Answer:
         self._recording: str = status["recording"]
         self._grain: Grain = status["query"].get("grain", "byte")
         self._sinks_are_outputs = not {"state", "branches"} & status["query"].keys()
+        self._has_only_ends: bool = status["query"].get("ends", False)
         self._after: int | None = None
         self._through: int | None = None
         self._text: str | None = status.get("text")
@@ -115,6 +127,13 @@ class Answer:
         path, params = self._sifting(side, contains, search)
         return sifted_groups(self._transport, path, params, by, field, framing)
 
+    def ends(self) -> Ends:
+        """The answer to a query with `"ends": True`. `events` and `groups` list and count them."""
+        if not self._has_only_ends:
+            raise ValueError('this query asks for rows; ask again with `"ends": True`')
+        rows = dict(self.rows())
+        return Ends(rows.get(0, []), rows.get(1, []))
+
     def rows(self) -> Iterator[Row]:
         """The rows as they become final, with no gap or repeat if a node fails meanwhile."""
         for sinks, firsts, lasts, copied in self._groups():
@@ -132,6 +151,8 @@ class Answer:
     # was measured.
     def to_batches(self, *, events: bool = False) -> pa.RecordBatchReader:
         """The table a part at a time, for an answer that is too large to hold."""
+        if events and self._has_only_ends:
+            raise ValueError("`events=True` describes rows, and this query asks only for its ends")
         columns = dict.fromkeys(["sink", "source_first", "source_last"], pa.uint64())
         ends = ["sink", "source"] if self._sinks_are_outputs else ["source"]
         described = [
@@ -160,12 +181,9 @@ class Answer:
         frame.attrs.update(self._notes().items())
         return frame
 
-    def to_csv(
-        self, path: str | os.PathLike[str], *, events: bool = False, spreadsheet: bool = False
-    ) -> None:
-        """Writes the table for programs to read. With `spreadsheet`, it is for Excel and the like:
-        texts, times and long numbers begin with an apostrophe, so that those leave them alone."""
-        write_csv(self.to_batches(events=events), Path(path), spreadsheet)
+    def to_csv(self, path: str | os.PathLike[str], *, events: bool = False) -> None:
+        """Writes the table as the command does. Each text is a JSON string."""
+        write_csv(self.to_batches(events=events), Path(path))
 
     def _notes(self) -> dict[str, str]:
         notes = {"policy": self.policy, "not_followed": self.not_followed}
@@ -182,7 +200,7 @@ class Answer:
         self, side: Side, contains: str | bytes, search: Search
     ) -> tuple[str, dict[str, Any]]:
         if (self._after, self._through) != (None, None):
-            raise ValueError("only a whole answer can be sifted")
+            raise ValueError("only a whole answer can be filtered or grouped")
         # The server sifts whatever a running query has found so far.
         self.size()
         return f"/v1/queries/{self.id}/events", {

@@ -3,6 +3,7 @@
 import os
 import re
 import tomllib
+import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -10,6 +11,7 @@ from urllib.parse import urlsplit
 
 from contrail.answer import Answer
 from contrail.flow import Flow
+from contrail.leaks import LeakOptions, leak_question
 from contrail.recording import Recording
 from contrail.search import (
     Moment,
@@ -24,9 +26,11 @@ from contrail.search import (
     whole_unless,
 )
 from contrail.transport import ContrailError, Transport
-from contrail.values import Event, KeptFrom, Side
+from contrail.values import Event, KeptFrom, Policy, Side
+from contrail.watch import Watch
 
 SHORT_ID = "[0-9a-f]{6,63}"
+PAGES_AT_ONCE = 512
 
 
 class Client:
@@ -72,7 +76,7 @@ class Client:
         return Answer(self._transport, self._transport.call("GET", f"/v1/queries/{query_id}"))
 
     def flow(self, query_id: str) -> Flow:
-        """The same for a query of yours that went across services."""
+        """The same for a query that went across services."""
         return Flow(self._transport, self._transport.call("GET", f"/v1/queries/{query_id}"))
 
     def search(
@@ -94,26 +98,52 @@ class Client:
         in `expect` is among the recordings that fit."""
         params = recording_parameters(names, labels) | time_parameters(since, until)
         params["expect"] = (expect if isinstance(expect, str) else ",".join(expect)) or None
-        params |= {"side": side, **search_parameters(contains, search)}
+        params |= {"side": side, "pages": PAGES_AT_ONCE, **search_parameters(contains, search)}
         pages = _whole(pages_of(self._transport, "/v1/events", params))
         return events_of_pages(whole_unless(partial, pages))
+
+    def watch(
+        self,
+        name: str,
+        secret: str,
+        *,
+        policy: Policy = "table",
+        webhook: str | None = None,
+        from_start: bool = False,
+        **options: Unpack[LeakOptions],
+    ) -> Watch:
+        """Has the cluster ask the question of `Recording.leaks` of each new output of the runs that
+        take this name. `webhook` is the name of one that the operator has set."""
+        watch = {"name": name, "question": leak_question(secret, options), "policy": policy}
+        body = {**watch, "webhook": webhook, "from_start": from_start}
+        headers = {"Idempotency-Key": uuid.uuid4().hex}
+        status = self._transport.call("POST", "/v1/watches", json=body, headers=headers)
+        return Watch(self._transport, status)
+
+    def watches(self) -> list[Watch]:
+        listed = self._transport.call("GET", "/v1/watches")["watches"]
+        return [Watch(self._transport, status) for status in listed]
 
     def _recording_of(self, claim: dict[str, Any]) -> Recording:
         kept_from = KeptFrom.in_json(claim.get("facts", {}))
         return Recording(self._transport, claim["id"], claim["name"], kept_from)
 
-    def _claims(self) -> list[dict[str, Any]]:
-        listed: list[dict[str, Any]] = self._transport.call("GET", "/v1/recordings")["recordings"]
+    def _claims(self, **params: str) -> list[dict[str, Any]]:
+        page = self._transport.call("GET", "/v1/recordings", params=params)
+        listed: list[dict[str, Any]] = page["recordings"]
         return listed
 
     def _claims_that_fit(self, wanted: str) -> list[dict[str, Any]]:
         # A name means the save of the last few seconds.
-        claims = [claim | claim.get("fresh", {}) for claim in self._claims()]
+        stem = wanted.rpartition("@")[0]
+        listed = self._claims(of=wanted)
+        if stem:
+            listed += [claim for claim in self._claims(of=stem) if claim not in listed]
+        claims = [claim | claim.get("fresh", {}) for claim in listed]
         named = [claim for claim in claims if claim["name"] == wanted]
         rivals = [claim for claim in claims for one in named if claim["owner"] != one["owner"]]
         # Anybody can take a name first, or one that reads as the command line's NAME@TIME.
         displaced = [claim for claim in rivals if _requested_name(claim) == wanted]
-        stem = wanted.rpartition("@")[0]
         timed = [
             claim
             for claim in rivals
@@ -125,8 +155,7 @@ class Client:
                 named += timed + [claim for claim in displaced if claim["owner"] == user]
         if re.fullmatch(SHORT_ID, wanted):
             # The plain list has only the newest length of each run.
-            lengths = self._transport.call("GET", "/v1/recordings", params={"id": wanted})
-            named += [claim for claim in lengths["recordings"] if claim["id"].startswith(wanted)]
+            named += [claim for claim in self._claims(id=wanted) if claim["id"].startswith(wanted)]
         return named
 
 

@@ -1,5 +1,6 @@
 """Writing a table as CSV, byte for byte as the command does."""
 
+import json
 import os
 import re
 import uuid
@@ -10,37 +11,39 @@ from typing import Any
 
 import pyarrow as pa
 
-SPREADSHEET_NUMBER_MAX = 10**15 - 1
-"""A spreadsheet keeps 15 digits of a number."""
-MARKED_PLACES = re.compile(r'^|(?<=[;\t\r\n])(?=[ "]*[=+@-])')
-"""A text's start, and where a formula would begin if a spreadsheet expects semicolons or tabs."""
+BEFORE_A_FORMULA = re.compile(r";(?= *[=+@-])")
+"""Where a spreadsheet that expects semicolons between cells would begin a formula."""
 
 
-def write_csv(batches: pa.RecordBatchReader, path: Path, spreadsheet: bool) -> None:
+def write_csv(batches: pa.RecordBatchReader, path: Path) -> None:
     """The file appears only once the table is complete."""
     draft = path.with_name(f".{uuid.uuid4().hex}.partial")
+    # A spreadsheet would round a count of nanoseconds, and here the time itself has them all.
+    names = [name for name in batches.schema.names if not name.endswith("_time_ns")]
     # Excel takes a file for UTF-8 only by its byte order mark.
-    encoding, mark = ("utf-8-sig", "'") if spreadsheet else ("utf-8", "")
+    encoding = "utf-8-sig" if pa.string() in batches.schema.types else "utf-8"
     try:
         with draft.open("x", encoding=encoding, newline="") as file:
-            file.write(",".join(batches.schema.names) + "\n")
+            file.write(",".join(names) + "\n")
             for batch in batches:
-                columns = [_cells(column, mark) for column in batch.columns]
+                columns = [_cells(batch.column(name)) for name in names]
                 file.writelines(",".join(record) + "\n" for record in zip(*columns))
         os.replace(draft, path)
     finally:
         draft.unlink(missing_ok=True)
 
 
-def _cells(column: "pa.Array[Any]", mark: str) -> Iterator[str]:
-    """`mark` goes before each cell that the reader would otherwise change."""
+def _cells(column: "pa.Array[Any]") -> Iterator[str]:
     if pa.types.is_string(column.type):
-        texts = (MARKED_PLACES.sub(mark, text) for text in column.to_pylist())
-        return ('"' + text.replace('"', '""') + '"' for text in texts)
+        return ('"' + _json_string(text).replace('"', '""') + '"' for text in column.to_pylist())
     if pa.types.is_timestamp(column.type):
-        return (mark + _iso_time(time.value) for time in column)
-    numbers = column.to_pylist()
-    return (f"{mark if number > SPREADSHEET_NUMBER_MAX else ''}{number}" for number in numbers)
+        return (_iso_time(time.value) for time in column)
+    return map(str, column.to_pylist())
+
+
+def _json_string(text: str) -> str:
+    """No spreadsheet takes this for a formula or a number."""
+    return BEFORE_A_FORMULA.sub(r"\\u003b", json.dumps(text, ensure_ascii=False))
 
 
 def _iso_time(nanoseconds: int) -> str:

@@ -1,6 +1,7 @@
 """Finding a recording's events, and asking about them."""
 
 import uuid
+import warnings
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
@@ -10,7 +11,9 @@ from typing import Any, Unpack
 
 from contrail.answer import Answer
 from contrail.flow import Flow
+from contrail.leaks import Leak, LeakOptions, leak_question, leaks_in
 from contrail.occurrences import may_go_on_after, terms_of_text
+from contrail.rerun import Content, Rerun, doubts_of, encoded
 from contrail.search import (
     Moment,
     Search,
@@ -84,11 +87,30 @@ class Recording:
             data[part.offset :] = part.data
         return replace(event, data=bytes(data))
 
-    def query(self, query: Query) -> Answer:
+    def query(self, query: Query, *, matching: str | None = None) -> Answer:
         """Returns once the query is saved. A small linked answer comes with that reply, and
         any other is read when it is first needed.
-        As in a query file, the policy is `data` unless the query names another."""
-        return Answer(self._transport, self._submit({"query": query}))
+        As in a query file, the policy is `data` unless the query names another.
+        `matching` is a regular expression. Only its matches are then sources, or their first groups."""
+        pattern = {} if matching is None else {"matching": {"expression": matching}}
+        return Answer(self._transport, self._submit({"query": query, **pattern}))
+
+    def leaks(
+        self,
+        secret: str,
+        *,
+        policy: Policy = "table",
+        sources: Term | None = None,
+        sinks: Term | None = None,
+        **options: Unpack[LeakOptions],
+    ) -> Iterator[Leak]:
+        """Whose secrets reached somebody else? The first group of each match of `secret` in an
+        input is a secret, and `field` names the customers. Without that, every flow counts."""
+        query = {"sources": [sources or {}], "sinks": [sinks or {}], "policy": policy}
+        ignore_case = options.get("ignore_case", False)
+        matching = {"expression": secret, "ignore_case": ignore_case, "may_widen": True}
+        status = self._submit({"query": query, "matching": matching})
+        return leaks_in(self._transport, status["id"], leak_question(secret, options))
 
     def influence(
         self,
@@ -142,6 +164,33 @@ class Recording:
         # The server is silent while it replays, which may take minutes.
         found = self._transport.call("GET", f"{self._path}/explanation", params=params, timeout=900)
         return Explanation(found, policy)
+
+    def rerun(
+        self,
+        program: Content | None = None,
+        files: Mapping[str, Content] | None = None,
+        replace: Iterable[tuple[str | bytes, str | bytes]] = (),
+        input: int | None = None,
+        instructions: int | None = None,
+    ) -> Rerun:
+        """Runs the same inputs against a new `program`, with other `files` under the guest's paths,
+        or with texts replaced in all inputs or in one. It warns if a change had no effect, or if the
+        budget of `instructions` ran out. Only `contrail rerun --out` records the new run."""
+        if isinstance(program, str) or any(isinstance(it, str) for it in (files or {}).values()):
+            raise TypeError("give a file as bytes, or as a pathlib.Path")
+        pairs = list(replace)
+        request = {
+            "program": None if program is None else encoded(program),
+            "files": [{"path": path, "content": encoded(it)} for path, it in (files or {}).items()],
+            "replace": [
+                {"old": encoded(old), "new": encoded(new), "input": input} for old, new in pairs
+            ],
+            "instructions": instructions,
+        }
+        found = self._transport.call("POST", f"{self._path}/rerun", json=request, timeout=900)
+        for doubt in doubts_of(found, [old for old, _ in pairs]):
+            warnings.warn(doubt, stacklevel=2)
+        return Rerun.from_json(found)
 
     def _submit(self, request: dict[str, Any]) -> dict[str, Any]:
         status: dict[str, Any] = self._transport.call(

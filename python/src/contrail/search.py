@@ -42,7 +42,7 @@ def whole_unless(partial: bool, pages: Iterable[dict[str, Any]]) -> Iterator[dic
         is_whole &= not lacks_time and not int(page.get("unknown_peers", 0))
         yield page
     if not is_whole and not partial:
-        problem = "a part of the wanted time is unsaved or has expired, or a peer has expired."
+        problem = "a part of the wanted time is unsaved or has expired, or a peer is unknown."
         advice = "Leave it out with `since` or `until`, or accept that with `partial=True`."
         raise ContrailError("incomplete_search", f"{problem} {advice}")
 
@@ -63,10 +63,12 @@ def events_of_pages(pages: Iterable[dict[str, Any]]) -> Iterator[Event]:
 
 def pages_of(transport: Transport, path: str, params: dict[str, Any]) -> Iterator[dict[str, Any]]:
     while True:
-        yield (page := transport.call("GET", path, params=params))
-        if page.get("next") is None:
+        first = transport.call("GET", path, params=params)
+        pages = [first, *first.get("following", [])]
+        yield from pages
+        if pages[-1].get("next") is None:
             return
-        params = params | {"start": page["next"]}
+        params = params | {"start": pages[-1]["next"]}
 
 
 def as_bytes(text: str | bytes) -> bytes:
@@ -97,7 +99,10 @@ def warn_of_gap(message: str) -> None:
 
 def warn_of_unknown_peers(page: dict[str, Any]) -> None:
     if count := int(page.get("unknown_peers", 0)):
-        warn_of_gap(f"The result is incomplete, since the peers of {count} events have expired.")
+        warn_of_gap(
+            f"The result is incomplete, since the peers of {count} events are unknown: "
+            "the start of a connection has expired, or a traffic file gave no addresses for it."
+        )
 
 
 def warn_if_unsaved(name: str, page: dict[str, Any]) -> dict[str, Any]:

@@ -85,7 +85,11 @@ class Transport:
         token = token.strip()
         # httpx reports a header that it cannot send as a broken connection, which is retried.
         if not (token and token.isascii() and token.isprintable()):
-            problem = "the token has characters that no token has" if token else "there is no token"
+            problem = (
+                "the token contains invalid characters; check that it was copied correctly"
+                if token
+                else "there is no token"
+            )
             remedy = "run `contrail login`, or give the whole link that `contrail ui` printed"
             raise ContrailError("unauthenticated", f"{problem}; {remedy}")
         self._nodes = [node.rstrip("/") for node in nodes]
@@ -111,7 +115,7 @@ class Transport:
         while True:
             try:
                 with self.open(method, path, **options) as reply:
-                    return json.loads(b"".join(reply.iter_bytes()))
+                    return json.loads(b"".join(reply.iter_bytes()) or "null")
             except ContrailError as error:
                 failing_since = failing_since or time.monotonic()
                 self.recover(error, failing_since)

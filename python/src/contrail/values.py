@@ -35,6 +35,14 @@ class Query(TypedDict, total=False):
     branches: Range
     policy: Policy
     grain: Grain
+    ends: bool
+
+
+class Ends(NamedTuple):
+    """The sources and the sinks that take part in an answer, as ascending runs."""
+
+    sources: list[Range]
+    sinks: list[Range]
 
 
 class Row(NamedTuple):
@@ -160,6 +168,8 @@ class Explanation(list[Step]):
         self.policy = policy
         self.not_followed: str = found.get("not_followed", "")
         self.kept_from = KeptFrom.in_json(found)
+        #: Under `index`, the loads and stores at which `table` would lose this path.
+        self.cuts: list[dict[str, Any]] = found.get("cuts", [])
 
     def __repr__(self) -> str:
         return f"<Explanation under policy {self.policy}. {self.not_followed} {super().__repr__()}>"

@@ -3,11 +3,10 @@ import { useEffect, useRef, useState } from "react";
 import { IS_LOCAL, type QueryStatus } from "../api/client";
 import { useIsGone } from "../api/recordings";
 import { Notice, Problem, Working } from "../parts/Notice";
-import { csv, parquet, spreadsheet, TooLarge, tableOf } from "./table";
+import { csv, parquet, TooLarge, tableOf } from "./table";
 
 const FORMATS = {
-  spreadsheet: { label: "CSV for spreadsheets", write: spreadsheet, ending: "-spreadsheet.csv" },
-  csv: { label: "CSV for programs", write: csv, ending: ".csv" },
+  csv: { label: "CSV", write: csv, ending: ".csv" },
   parquet: { label: "Parquet", write: parquet, ending: ".parquet" },
 };
 type Format = keyof typeof FORMATS;

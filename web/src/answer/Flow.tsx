@@ -11,8 +11,8 @@ import { Awaiting, Notice } from "../parts/Notice";
 import { Sift } from "./Sift";
 
 /** The way in which a question can be followed across services, if there is one. */
-export function directionOf({ sources, sinks, state, grain }: Question) {
-  if (grain !== "byte" || !(sinks || state)) return undefined;
+export function directionOf({ sources, sinks, state, grain, ends }: Question) {
+  if (grain !== "byte" || ends || !(sinks || state)) return undefined;
   const asksAboutOutputs = !sinks || !isEverything(sinks);
   if (isEverything(sources)) return asksAboutOutputs ? "sources" : undefined;
   return asksAboutOutputs ? undefined : "sinks";
@@ -105,7 +105,7 @@ function DeclareOutside({ status, legs }: { status: QueryStatus; legs: Schemas["
   };
   return (
     <form className="row" action={askAgain}>
-      <label htmlFor="outside">Peers or networks that are no recorded services</label>
+      <label htmlFor="outside">Peers or networks that are not recorded services</label>
       <input
         id="outside"
         name="outside"

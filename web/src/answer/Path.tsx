@@ -78,7 +78,9 @@ const sleep = (before: Step, next: Step) =>
   secondsBetween(before.repeats?.last_time ?? before.time, next.time);
 
 const isOneVisit = (before: Step, next: Step) =>
-  before.code.function === next.code.function && sleep(before, next) < SLEEP_SECONDS_MIN;
+  before.code.function === next.code.function &&
+  before.script?.line === next.script?.line &&
+  sleep(before, next) < SLEEP_SECONDS_MIN;
 
 /** Whether the path starts, ends or lies still between two visits. The visits there tell the most. */
 const isPause = (before?: Steps, next?: Steps) =>
@@ -102,7 +104,9 @@ function Visit({ before, steps, isOpen }: { before?: Step; steps: Steps; isOpen:
         <summary className="function">
           <code>{first.code.function ?? "unknown code"}</code>{" "}
           <span className="dim">
+            {first.inlined_into?.map((code) => `within ${code.function} · `)}
             {first.caller?.function && `from ${first.caller.function} · `}
+            {first.script && `for ${first.script.function} ${lineOf(first.script, first.pc)} · `}
             <time>{moment(first.time)}</time>
           </span>
         </summary>

@@ -20,7 +20,7 @@ export function Picture({ status }: { status: QueryStatus }) {
     queryKey: ["picture", params],
     queryFn: ({ signal }) => body(api.GET("/v1/queries/{id}/picture", { params, signal })),
   });
-  const picture = request.data;
+  const [ask, question, picture] = [useAsk(), questionOf(status), request.data];
   if (!picture) return <Awaiting request={request} doing="Drawing the answer" />;
   const { next_sink: next, cut_short: isCutShort } = picture;
   const least = isCutShort ? "at least " : "";
@@ -31,9 +31,14 @@ export function Picture({ status }: { status: QueryStatus }) {
         <span className="key input">{least + counted(picture.inputs.events, "input")}</span>
         <span className="key output">{least + counted(picture.outputs.events, "output")}</span>
         <span className="dim grows">
-          Click to go there. Drag along a lane to ask about that part alone.
+          {!question.ends && "Click to go there. "}Drag along a lane to ask about that part alone.
         </span>
         {(drawn || next) && <strong>This is one part of a very large answer.</strong>}
+        {(drawn || next) && (
+          <button type="button" onClick={() => ask(status.recording, { ...question, ends: true })}>
+            Count all of it
+          </button>
+        )}
         {drawn && <a href={drawFrom("")}>First part</a>}
         {next && <a href={drawFrom(next)}>Next part</a>}
       </div>
@@ -90,7 +95,7 @@ function LaneRow({ status, picture, side, lane }: LaneProps) {
     const terms = (question[selectorOf(side)] ?? []).flatMap((term) => within(term, box));
     ask(status.recording, { ...question, [selectorOf(side)]: terms });
   };
-  const { at, handlers, brush } = useBrush(narrow, jump);
+  const { at, handlers, brush } = useBrush(narrow, question.ends ? () => {} : jump);
   const pointed = at === undefined ? undefined : nearest(at);
   const counts = picture[`${side}s`].lanes.flatMap(({ cells }) =>
     cells.map(({ events }) => Number(events)),

@@ -98,8 +98,10 @@ function Heading({ status }: { status: QueryStatus }) {
     `asked by ${status.user}`,
     across && `as of ${wallClock(status.submitted_unix_milliseconds)}`,
     answer && across && duration(secondsTaken(status)),
+    answer && question.ends && duration(secondsTaken(status)),
     answer &&
       !across &&
+      !question.ends &&
       `${answer.on_demand ? "about " : ""}${counted(answer.rows, "row")} in ${duration(secondsTaken(status))}`,
     answer &&
       !across &&
@@ -174,6 +176,14 @@ function Heading({ status }: { status: QueryStatus }) {
         </p>
       )}
       <Expired keptFrom={status.kept_from} />
+      {question.ends && (
+        <p role="note" className="row">
+          <span>This shows what takes part, and not which input reached which output.</span>
+          <button type="button" onClick={() => vary({ ends: undefined })}>
+            Ask for the ties
+          </button>
+        </p>
+      )}
       {variable && <Value id={status.recording} name={variable} time={whole(at)} />}
       {views && answer && answer.rows !== "0" && (
         <div className="row">
@@ -194,9 +204,10 @@ function Heading({ status }: { status: QueryStatus }) {
   );
 }
 
-const isByLine = ({ branches, grain }: Question) => !!branches && grain === "event";
+const isByLine = ({ branches, grain, ends }: Question) => !!branches && grain === "event" && !ends;
 
 function viewsOf(question: Question): [string, ...string[]] | undefined {
+  if (question.sinks && question.ends) return ["sift outputs", "sift inputs"];
   if (question.sinks) return ["side by side", "sift inputs", "sift outputs"];
   return isByLine(question) ? ["by line", "sift inputs"] : undefined;
 }
@@ -302,6 +313,13 @@ function Rows({ status }: { status: QueryStatus }) {
 function OfOutputs({ status }: { status: QueryStatus }) {
   const { list } = useAddress().settings;
   const side = status.answer && sideIn(list);
+  if (questionOf(status).ends)
+    return status.answer ? (
+      <>
+        <Picture status={status} />
+        <Sift status={status} side={side ?? "output"} />
+      </>
+    ) : null;
   return (
     <>
       {status.answer && !side && <Picture status={status} />}

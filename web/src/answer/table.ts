@@ -13,10 +13,8 @@ const NEARBY_EVENTS = 50n;
 const LATEST_TIME = 2n ** 63n - 1n;
 /** Many programs end a text at a NUL, and `sqlite3` does so silently. */
 const SYMBOL_FOR_NUL = "\u2400";
-/** A spreadsheet keeps 15 digits of a number. */
-const SPREADSHEET_NUMBER_MAX = 10n ** 15n - 1n;
-/** A text's start, and where a formula would begin if a spreadsheet expects semicolons or tabs. */
-const MARKED_PLACES = /^|(?<=[;\t\r\n])(?=[ "]*[=+@-])/g;
+/** Where a spreadsheet that expects semicolons between cells would begin a formula. */
+const BEFORE_A_FORMULA = /;(?= *[=+@-])/g;
 
 type Cell = bigint | string;
 export type Table = { names: string[]; records: Cell[][]; about: Record<string, string> };
@@ -174,23 +172,21 @@ function knownOf(excerpt: Excerpt, isByte: boolean): Known {
   };
 }
 
-export const csv = (table: Table) => new Blob(csvLines(table, ""));
-
-/** Excel takes a file for UTF-8 only by its byte order mark. */
-export const spreadsheet = (table: Table) => new Blob(["\ufeff", ...csvLines(table, "'")]);
-
-/** `mark` goes before each cell that the reader would otherwise change. */
-function csvLines({ names, records }: Table, mark: string): string[] {
+/** A text is written as a JSON string, which no spreadsheet takes for a formula or a number. */
+export function csv({ names, records }: Table): Blob {
   const written = (cell: Cell, column: number) => {
     if (typeof cell === "string")
-      return `"${cell.replace(MARKED_PLACES, mark).replaceAll('"', '""')}"`;
-    if (!names[column]?.endsWith("_time"))
-      return cell > SPREADSHEET_NUMBER_MAX ? mark + cell : cell;
+      return `"${JSON.stringify(cell).replace(BEFORE_A_FORMULA, "\\u003b").replaceAll('"', '""')}"`;
+    if (!names[column]?.endsWith("_time")) return cell;
     const second = new Date(Number(cell / 1_000_000n)).toISOString().slice(0, 19);
-    return `${mark}${second}.${`${cell % 1_000_000_000n}`.padStart(9, "0")}Z`;
+    return `${second}.${`${cell % 1_000_000_000n}`.padStart(9, "0")}Z`;
   };
-  const lines = [names, ...records.map((record) => record.map(written))];
-  return lines.map((line) => `${line.join(",")}\n`);
+  // A spreadsheet would round a count of nanoseconds, and here the time itself has them all.
+  const isWritten = (_: Cell, column: number) => !names[column]?.endsWith("_time_ns");
+  const lines: Cell[][] = [names, ...records.map((record) => record.map(written))];
+  // Excel takes a file for UTF-8 only by its byte order mark.
+  const mark = names.some((name) => name.endsWith("_text")) ? "\ufeff" : "";
+  return new Blob([mark, ...lines.map((line) => `${line.filter(isWritten).join(",")}\n`)]);
 }
 
 export function parquet({ names, records, about }: Table): Blob {

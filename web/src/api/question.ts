@@ -16,6 +16,8 @@ export type Question = {
   branches?: Bounds;
   policy: Policy;
   grain: "byte" | "event";
+  /** Asks only which inputs and outputs take part. */
+  ends?: boolean;
 };
 
 export const UNBOUNDED = "18446744073709551615";

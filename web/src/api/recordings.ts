@@ -21,7 +21,8 @@ async function newestLength(id: string, claim?: string): Promise<Newest> {
   if (named && !mayGrow(named)) return named;
   const list = await body(api.GET("/v1/recordings", { params: { query: { of: named?.name } } }));
   const newest = list.recordings.find((one) => one.claim === (claim || named?.claim)) ?? named;
-  if (!newest) throw { code: "unknown_recording", message: "that run is not among yours to read" };
+  if (!newest)
+    throw { code: "unknown_recording", message: "that run is not among those that you may read" };
   const length = { ...newest, ...newest.fresh };
   const hasMoved = named?.facts.kept_from?.instruction !== length.facts.kept_from?.instruction;
   return { ...length, earlier: hasMoved && named?.id.startsWith(id) ? named : undefined };

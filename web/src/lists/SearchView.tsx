@@ -17,6 +17,7 @@ type Page = Schemas["ManyEventsPage"];
 /** A search goes on by itself until it has found this many. */
 const EVENTS_WANTED = 50;
 const CACHE_KEY = "many-events";
+const PAGES_AT_ONCE = 128;
 const FIELDS = {
   names: ["Names", "shop-*"],
   labels: ["Labels", "service=gateway"],
@@ -31,15 +32,18 @@ function useSearchOfMany(settings: Settings) {
   const query = { ...searchIn(settings), names, labels, expect, from: since, to: until };
   const request = useInfiniteQuery({
     queryKey: [CACHE_KEY, query],
-    queryFn: ({ pageParam: start, signal }) =>
-      body(api.GET("/v1/events", { params: { query: { ...query, start } }, signal })),
+    queryFn: async ({ pageParam: start, signal }) => {
+      const params = { query: { ...query, start, pages: PAGES_AT_ONCE } };
+      const first = await body(api.GET("/v1/events", { params, signal }));
+      return [first, ...(first.following ?? [])];
+    },
     initialPageParam: undefined as string | undefined,
-    getNextPageParam: (page) => page.next,
+    getNextPageParam: (pages) => pages.at(-1)?.next,
     enabled: !!(text || peer),
     gcTime: 0,
   });
   const { data, hasNextPage, isFetching, isError, fetchNextPage } = request;
-  const all = data?.pages.flatMap((page) => [...page.earlier_parts, ...page.events]) ?? [];
+  const all = data?.pages.flat().flatMap((page) => [...page.earlier_parts, ...page.events]) ?? [];
   const events = new Map(all.map((event) => [`${event.recording}/${keyOf(event)}`, event]));
   const shouldGoOn = hasNextPage && !isFetching && !isError && events.size < EVENTS_WANTED;
   useEffect(() => {
@@ -51,7 +55,7 @@ function useSearchOfMany(settings: Settings) {
 export function SearchView() {
   const { settings } = useAddress();
   const { request, events } = useSearchOfMany(settings);
-  const pages = request.data?.pages;
+  const pages = request.data?.pages.flat();
   return (
     <main>
       <title>Search · Contrail</title>

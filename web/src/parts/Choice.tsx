@@ -28,8 +28,8 @@ export function Choice<T extends string>({ label, options, value, hints, onChang
 }
 
 const MATCHING_HINTS = {
-  exact: "Finds the very text, even if several events split it.",
-  "any case": "Takes capitals and small letters alike.",
+  exact: "Finds the exact text, even if several events split it.",
+  "any case": "Ignores case.",
   words: "Finds whole words. After the first such search, it is the quickest.",
   regex: "Matches a regular expression against each event. Begin it with (?i) for any case.",
 };

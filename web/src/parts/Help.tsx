@@ -13,7 +13,7 @@ const KEYS = [
   ["[ ]", "Move the timeline back or on"],
   ["x", "Switch between text and hex"],
   ["y", "Copy this view's link"],
-  ["1 2 3 4", "Recordings, queries, cluster, search"],
+  ["1 2 3 4 5", "Recordings, queries, cluster, search, watches"],
   ["?", "Show this list"],
 ] as const;
 

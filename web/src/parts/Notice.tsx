@@ -40,6 +40,7 @@ const ADVICE: Partial<Record<Failure["code"], [title: string, next: string]>> = 
     "This part of the run has expired",
     "Its events are gone. `contrail results` still reads an answer's rows.",
   ],
+  unknown_watch: ["There is no such watch", "It may have been deleted."],
   unknown_event: ["There is no such event", "Choose one from the list."],
   forbidden: ["That is not allowed", "Ask its owner, or an administrator."],
   invalid_query: ["The query is not valid", "Correct it, and ask again."],

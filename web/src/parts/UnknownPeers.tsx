@@ -6,8 +6,9 @@ export function UnknownPeers({ pages = [] }: { pages?: { unknown_peers?: string 
   if (!count) return null;
   return (
     <p role="note">
-      <strong>This is incomplete.</strong> The peer of {counted(count, "further event")} has expired
-      with the opening of a connection. Search without a peer to see them.
+      <strong>This is incomplete.</strong> The peer of {counted(count, "further event")} is unknown:
+      the start of a connection has expired, or a traffic file gave no addresses for it. Search
+      without a peer to see them.
     </p>
   );
 }

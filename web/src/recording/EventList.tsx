@@ -83,7 +83,7 @@ function NothingFound() {
     <Notice title="No event fits" actions={(from || to || channel || side || peer) && everywhere}>
       {text &&
         match !== "any case" &&
-        "A text must match exactly, capitals too: try a shorter part of it. "}
+        "A text must match exactly, including case: try a shorter part of it. "}
       <Unlisted />
     </Notice>
   );

@@ -62,7 +62,8 @@ function InView({ id, policy, hasCrashed }: { id: string; policy: Policy; hasCra
       )}
       <p className="dim">
         Or ask about all the events of this time and channel, whatever their text.
-        {hasPeer && " These questions cannot choose a peer: clear Peer, and sift the answer by it."}
+        {hasPeer &&
+          " These questions cannot choose a peer: clear Peer, and filter the answer by peer."}
       </p>
       <div className="row">
         <button type="button" disabled={hasPeer} onClick={() => askAbout("output")}>

@@ -104,6 +104,8 @@ function Opened({ recording, later }: { recording: Recording; later?: Recording 
           {facts.end === "fault" && " · ended in a fault"}
           {facts.clock_lead &&
             ` · its clock was set back, so filters by time end ${Math.ceil(Number(facts.clock_lead) / 1e9)} s later`}
+          {" · "}
+          <a href={link(`/leaks/${id}`, { claim: settings.claim })}>Leaks</a>
         </p>
       </div>
       {successor && <Replaced by={successor} />}

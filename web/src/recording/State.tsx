@@ -15,7 +15,7 @@ import { useClock } from "../parts/time";
 import { useFields } from "./fields";
 
 /** The server follows a call stack no further. */
-const FRAMES_MAX = 32;
+const FRAMES_MAX = 64;
 
 type Props = { id: string; policy: Policy };
 
@@ -27,7 +27,15 @@ export function Crash({ id, policy }: Props) {
   });
   if (!request.data)
     return <Awaiting request={request} doing="Replaying the run up to its fault" />;
-  const { reason, instruction, assembly, operands, stack, request: last } = request.data;
+  const {
+    reason,
+    instruction,
+    assembly,
+    operands,
+    stack,
+    script_stack,
+    request: last,
+  } = request.data;
   const registers = operands.map(({ number }): [string, string] => [`${number}`, `${number}`]);
   const state = aboutState({ at: instruction, registers }, policy);
   return (
@@ -40,6 +48,15 @@ export function Crash({ id, policy }: Props) {
         ].join(" · ")}
       </code>
       {last && <LastInput recording={id} input={last} />}
+      {script_stack && (
+        <ol className="scrolls" aria-label="The script's stack">
+          {script_stack.map((code, depth) => (
+            <li key={depth}>
+              <Source code={code} pc={0} />
+            </li>
+          ))}
+        </ol>
+      )}
       <ol className="scrolls">
         {stack.map(({ pc, code }, depth) => (
           <li key={depth}>

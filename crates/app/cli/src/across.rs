@@ -24,6 +24,7 @@ use tokio::{runtime::Handle, task::block_in_place};
 use crate::{
     exit::bad_input,
     found::{self, Found},
+    help,
     listing::{Filter, Style, noun},
     local::{self, Local},
     many::{self, Labels, Run},
@@ -33,18 +34,18 @@ use crate::{
 };
 
 #[derive(Debug, clap::Args)]
-#[command(next_help_heading = "Across services")]
+#[command(next_help_heading = help::ACROSS)]
 #[group(id = "across_options")]
 pub(crate) struct Options {
-    /// Follow the flow over its connections into other recorded services, and list its ends
+    /// Follow the data over network connections into other recorded services
     #[arg(long, conflicts_with = "channel")]
     pub(crate) across: bool,
-    /// Look for the other ends only in these recordings, such as 'shop-*' [default: all that you may read on the cluster, or the folders beside REC]
+    /// Follow it only into these recordings, such as 'shop-*' [default: all you may read, or the folders beside REC]
     #[arg(long, value_name = "PATTERN", requires = "across")]
     among: Option<String>,
     #[command(flatten)]
     labels: Labels,
-    /// Declare peers that are no recorded services, such as 203.0.113.0/24,10.1.2.3:5432, so that the flow is complete where it reaches them
+    /// Declare peers that are not recorded, so that the flow may end there: 203.0.113.0/24,10.1.2.3:5432
     #[arg(long, value_name = "PEERS", value_delimiter = ',', requires = "across")]
     outside: Vec<Peers>,
     /// Also list the events by which the flow went from one service to the next
@@ -71,7 +72,14 @@ struct Folders<'a> {
 impl Options {
     /// Fails if an option of `--across` is given without it.
     pub(crate) fn check(&self) -> anyhow::Result<()> {
-        if self.across { Ok(()) } else { self.labels.expect_none() }
+        if self.across {
+            return Ok(());
+        }
+        // clap waives `requires = "across"` beside an option that conflicts with `--across`.
+        if self.among.is_some() || !self.outside.is_empty() || self.crossings {
+            return Err(bad_input(anyhow!("--among, --outside and --crossings need --across")));
+        }
+        self.labels.expect_none()
     }
 
     /// `query` selects everything on the side that is asked for.
@@ -91,7 +99,9 @@ impl Options {
             return block_in_place(|| folders.follow(&scope, query, self.crossings));
         };
         if local.sequential {
-            return Err(bad_input(anyhow!("--sequential goes with --across only for folders")));
+            return Err(bad_input(anyhow!(
+                "on a cluster, --sequential cannot be combined with --across; leave one out"
+            )));
         }
         let (names, labels, (from, to)) =
             (self.among.clone(), self.labels.joined(), filter.times());
@@ -117,7 +127,7 @@ impl Options {
         let pattern = self.among.as_ref().map_or_else(|| first.with_file_name("*"), PathBuf::from);
         let mut others = many::folders(&pattern)?;
         if others.is_empty() && self.among.is_some() {
-            return Err(bad_input(anyhow!("no folder of a recording fits {}", pattern.display())));
+            return Err(bad_input(anyhow!("no recording's folder matches {}", pattern.display())));
         }
         others.retain(|other| other.canonicalize().is_ok_and(|other| other != own));
         let asked = target.open().await?;
@@ -260,9 +270,13 @@ impl Followed {
         let FlowSummary { note, recordings, legs, outside, .. } = &self.summary;
         let (policy, side) = (note.policy, far_side(self.flow.direction));
         let verb = if side == Side::Inputs { "Influenced by" } else { "Touched" };
-        for RecordingName { name, id, .. } in recordings[1..].iter().filter(|it| it.unfinished) {
-            let name = output::escaped(name);
-            say!("{name} is still being recorded, or was cut short. This is about its length {id}");
+        let unfinished = recordings[1..].iter().filter(|it| it.unfinished);
+        if let names @ [_, ..] = &Vec::from_iter(unfinished.map(|it| &*it.name))[..] {
+            let names = names.join(", ");
+            say!(
+                "Of these, only the saved part was followed, whose ID --json gives: {}",
+                output::escaped(&names)
+            );
         }
         for RecordingName { name, kept_from, .. } in &recordings[1..] {
             kept_from.inspect(|kept_from| say!("{}: {kept_from}", output::escaped(name)));
@@ -291,6 +305,14 @@ impl Followed {
             counted(recordings.iter().filter(is_entered).count() as u64, "recording"),
             not_followed(policy),
         ))?;
+        let unsent: u64 =
+            legs.iter().filter(|it| it.fate == Fate::Ended).map(|it| it.events.0).sum();
+        if side == Side::Outputs && (1..totals.events).contains(&unsent) && !self.with_crossings {
+            output::line(format!(
+                "Among them, logs and files have {}.",
+                counted(unsent, "output")
+            ))?;
+        }
         found::print_matching(side, &totals, sifting, parts, style)?;
         self.check_complete()
     }
@@ -328,9 +350,11 @@ impl Followed {
 
     fn check_complete(&self) -> anyhow::Result<()> {
         let reason = |leg: &FlowLeg| match leg.fate {
-            Fate::NotFollowed => Some("it crosses too many times; --from or --to shortens it"),
+            Fate::NotFollowed => Some(
+                "it crosses too many times, or spans too many runs; --from, --to or --among shortens it",
+            ),
             Fate::Unsaved => Some(
-                "a run that it may go on in has not been saved so far; ask again later if that is \
+                "it may continue in a part of a run that has not been saved yet; ask again later if that is \
                  still being recorded, or leave it out with --among or --to",
             ),
             Fate::Expired if leg.events.0 == 0 => {
@@ -338,7 +362,7 @@ impl Followed {
             }
             Fate::Expired => Some("the opening of a connection has expired"),
             Fate::Unpaired => None,
-            _ => leg.in_doubt.then_some("the other end of a connection could not be told"),
+            _ => leg.in_doubt.then_some("the other end of a connection could not be identified"),
         };
         let reasons = self.summary.legs.iter().find_map(reason).map(String::from);
         let reasons = Vec::from_iter(reasons.into_iter().chain(self.advice_on_unpaired_peers()));
@@ -358,7 +382,7 @@ impl Followed {
         let listed = |leg: &FlowLeg| leg.peers.iter().map(|peer| peer.events.0).sum::<u64>();
         let has_more = unpaired().any(|leg| listed(leg) < leg.events.0);
         Some(format!(
-            "it reaches peers that have no recording here. If they are no recorded services, ask again \
+            "it reaches peers that have no recording here. If they are not recorded services, ask again \
              with `--outside {}`{}. The setting `outside_networks` and `record --listen ADDRESS,outside` \
              declare peers for every question",
             output::escaped(&Vec::from_iter(peers).join(",")),

@@ -5,9 +5,9 @@ use contrail_query::Policy;
 use contrail_views::Obstacle;
 
 /// For every option that names a policy.
-pub(crate) const POLICY_HELP: &str = "What carries influence: copy (only moves), data (arithmetic too), \
-    table (look-ups in constant tables too), or index (every address too, which often blames \
-    nearly every input)";
+pub(crate) const POLICY_HELP: &str = "What counts as influence: copy (moves), data (also arithmetic), \
+    table (also look-ups in constant tables), or index (also addresses, which often blames nearly \
+    every input)";
 
 /// For a question that no policy could answer.
 pub(crate) fn about(obstacle: Obstacle) -> String {

@@ -3,20 +3,18 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
-use contrail_api::{
-    ClaimChoice, KeptFrom, Named, Readable, RecordingFilter, RunFacts, SavedRecording,
-};
+use contrail_api::{ClaimChoice, KeptFrom, Named, Readable, RunFacts, SavedRecording};
 use contrail_client::Client;
 use contrail_recording::RecordingId;
 use contrail_settings::{ClientSettings, Secret};
 
-use crate::{exit::bad_input, values, words};
+use crate::{exit::bad_input, help, values, words};
 
 #[derive(Debug, Default, clap::Args)]
 pub(crate) struct Cluster {
-    /// The cluster's client.toml, with its addresses and your token
+    /// Use the cluster that this client.toml names, with the token in that file
     #[arg(long = "cluster", env = "CONTRAIL_CLUSTER", value_name = "FILE", global = true)]
-    #[arg(value_parser = values::path_or_nothing())]
+    #[arg(value_parser = values::path_or_nothing(), help_heading = help::NO_HEADING, display_order = 900)]
     settings: Option<PathBuf>,
 }
 
@@ -91,13 +89,9 @@ pub(crate) async fn find_claim(
     if let Ok(id) = wanted.parse() {
         return Ok((id, ClaimChoice::default(), client.recording(id).await?));
     }
-    let (newest, session) = tokio::try_join!(client.recordings(), client.session())?;
-    let filter = RecordingFilter { id: Some(wanted.into()), ..RecordingFilter::default() };
-    let by_digits = match RecordingId::may_begin_with(wanted) {
-        true => client.recordings_that_fit(&filter).await?,
-        false => Vec::new(),
-    };
-    let named = Readable { newest, by_digits }.resolve(&session.user, wanted);
+    let list = |filter| async move { client.recordings_that_fit(&filter).await };
+    let (readable, session) = tokio::try_join!(Readable::find(wanted, list), client.session())?;
+    let named = readable.resolve(&session.user, wanted);
     let Named { claim, is_one_claim } = named.map_err(|error| bad_input(anyhow!(error.message)))?;
     let choice =
         ClaimChoice { claim: is_one_claim.then(|| claim.claim.clone()), ..ClaimChoice::default() };

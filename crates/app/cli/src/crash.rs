@@ -6,7 +6,7 @@ use indicatif::HumanCount;
 use crate::{listing::Entry, story};
 
 pub(crate) fn tell(crash: &Crash) -> String {
-    let Crash { instruction, assembly, operands, stack, request, .. } = crash;
+    let Crash { instruction, assembly, operands, stack, script_stack, request, .. } = crash;
     let mut lines = vec![format!(
         "It stood at {:#x}, after {} instructions: {}",
         stack[0].pc,
@@ -23,6 +23,10 @@ pub(crate) fn tell(crash: &Crash) -> String {
     }
     if stack.len() == Crash::FRAMES_MAX {
         lines.push("... any further callers are not shown".into());
+    }
+    lines.extend((!script_stack.is_empty()).then(|| "\nThe script was in".into()));
+    for (depth, code) in script_stack.iter().enumerate() {
+        lines.push(format!("#{depth:<2} {}", story::place_in_code(code, stack[0].pc)));
     }
     if let Some(request) = request {
         lines.push(format!("\nThe last message was {}", Entry::from(request).text().trim_end()));

@@ -12,6 +12,8 @@ use contrail_engine::{EDITION, Launcher};
 const ARGUMENT: &str = "--as-executor";
 /// Follows the edition, in place of `CONTRAIL_INTERPRET`: an executor has no environment.
 const INTERPRET: &str = "--interpret";
+/// Also follows the edition: the executor serves no engine, but a [`confined`](crate::confined) command.
+const FOR_AN_ERRAND: &str = "--for-an-errand";
 /// In a bundle, the running file is this dynamic loader, which was given the program.
 const LOADER: &str = "lib/loaders/contrail";
 
@@ -31,8 +33,13 @@ pub(crate) fn serve_if_asked() -> bool {
     if is_asked {
         let is_same = arguments.next().is_some_and(|edition| edition == EDITION);
         assert!(is_same, "the program has been replaced by another edition, so restart the node");
-        if arguments.next().is_some_and(|argument| argument == INTERPRET) {
+        let options = Vec::from_iter(arguments);
+        if options.contains(&INTERPRET.into()) {
             contrail_engine::turn_native_code_off();
+        }
+        if options.contains(&FOR_AN_ERRAND.into()) {
+            crate::confined::serve(contrail_executor::enter());
+            return true;
         }
         let inspectors =
             [contrail_explain::INSPECTORS, contrail_node::INSPECTORS, crate::sandbox::INSPECTORS]
@@ -46,6 +53,14 @@ pub(crate) fn serve_if_asked() -> bool {
 
 /// Fails if this machine cannot confine an executor.
 pub(crate) fn launcher() -> anyhow::Result<Launcher> {
+    launcher_with(None)
+}
+
+pub(crate) fn launcher_for_an_errand() -> anyhow::Result<Launcher> {
+    launcher_with(Some(FOR_AN_ERRAND))
+}
+
+fn launcher_with(option: Option<&str>) -> anyhow::Result<Launcher> {
     if let Err(reason) = contrail_executor::sandbox_status() {
         bail!(
             "guests cannot be confined here, since seccomp filters do not work ({reason}); use a \
@@ -54,7 +69,7 @@ pub(crate) fn launcher() -> anyhow::Result<Launcher> {
         );
     }
     let interpret = contrail_engine::is_native_code_off().then_some(INTERPRET);
-    let arguments = [ARGUMENT, EDITION].into_iter().chain(interpret);
+    let arguments = [ARGUMENT, EDITION].into_iter().chain(interpret).chain(option);
     let Some((bundle, program)) = bundle().zip(BUNDLED_PROGRAM.as_ref()) else {
         let Some(program) = start_script() else { return Ok(Launcher::this_program(arguments)) };
         return Ok(Launcher::Process { program, arguments: arguments.map(Into::into).collect() });

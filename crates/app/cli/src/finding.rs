@@ -61,15 +61,7 @@ fn pages(
     term: Term,
     request: EventSearch,
 ) -> impl Iterator<Item = anyhow::Result<Vec<Term>>> + use<> {
-    let (id, channel) = (recording.id(), |number: u64| u32::try_from(number).unwrap_or(u32::MAX));
-    let mut next = Some(EventSearch {
-        side: Some(if side == Side::Inputs { EventSide::Input } else { EventSide::Output }),
-        from: (term.time.first > 0).then(|| term.time.first.into()),
-        to: (term.time.last < u64::MAX).then(|| term.time.last.into()),
-        first_channel: Some(channel(term.channels.first)),
-        last_channel: Some(channel(term.channels.last)),
-        ..request
-    });
+    let (id, mut next) = (recording.id(), Some(request_within(&[side], term, request)));
     let page_of = move |request: EventSearch| {
         let client = client.clone();
         let page = tokio::spawn(async move { client.search_events(id, &request).await });
@@ -83,4 +75,21 @@ fn pages(
             page.events.iter().map(|event| only(event.number)).collect()
         }))
     })
+}
+
+/// Asks a node for the times and the channels of `term`.
+pub(crate) fn request_within(sides: &[Side], term: Term, request: EventSearch) -> EventSearch {
+    let channel = |number: u64| u32::try_from(number).unwrap_or(u32::MAX);
+    EventSearch {
+        side: match sides {
+            [Side::Inputs] => Some(EventSide::Input),
+            [Side::Outputs] => Some(EventSide::Output),
+            _ => None,
+        },
+        from: (term.time.first > 0).then(|| term.time.first.into()),
+        to: (term.time.last < u64::MAX).then(|| term.time.last.into()),
+        first_channel: Some(channel(term.channels.first)),
+        last_channel: Some(channel(term.channels.last)),
+        ..request
+    }
 }

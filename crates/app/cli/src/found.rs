@@ -68,8 +68,8 @@ pub(crate) fn print_json(
 pub(crate) fn check_peers_known(unknown_peers: u64) -> anyhow::Result<()> {
     anyhow::ensure!(
         unknown_peers == 0,
-        "the result is incomplete, since the peer of {} has expired with the opening of a connection; \
-         ask without --peer to see them",
+        "the result is incomplete, since the peer of {} is unknown: the start of a connection has \
+         expired, or a traffic file gave no addresses for it; ask without --peer to see them",
         counted(unknown_peers, "further event")
     );
     Ok(())
@@ -131,6 +131,12 @@ pub(crate) fn print_matching(
         output::line("")?;
         print_listed(side, totals, sifting, parts, style)?;
     }
+    if totals.program_files > 0 {
+        let pieces = counted(totals.program_files, "piece");
+        output::line(format!(
+            "... and {pieces} of the program's own .py and .pyc files; --all lists them"
+        ))?;
+    }
     check_peers_known(totals.unknown_peers)
 }
 
@@ -142,21 +148,29 @@ fn print_listed(
     style: &Style,
 ) -> anyhow::Result<()> {
     match sifting.grouping.is_some() && sifting.within.is_none() {
-        true => print_groups(side, totals)?,
+        true => print_groups(side, totals, sifting.limit)?,
         false => print_each(parts, style, Reach::VIEW, |listed| listed.text(style))?,
     }
     let is_in_doubt = |group: &EventGroup| {
-        group.name.contains(BETWEEN_ALTERNATIVES) || group.name == contrail_views::EXPIRED_VALUES
+        group.name.contains(BETWEEN_ALTERNATIVES)
+            || [contrail_views::EXPIRED_VALUES, contrail_views::UNKNOWN_VALUE]
+                .contains(&&*group.name)
     };
-    if sifting.field.is_none() || !totals.groups.iter().any(is_in_doubt) {
+    if sifting.field.is_none() {
         return Ok(());
+    } else if !totals.groups.iter().any(is_in_doubt) {
+        let values = totals.groups.iter().filter(|group| group.name != "(no match)").count();
+        let is_whole = sifting.within.is_none()
+            && totals.groups.iter().all(|it| it.name != contrail_views::OTHER_GROUPS);
+        let count = format!("\nThe field has {}.", counted(values as u64, "different value"));
+        return if is_whole { output::line(count) } else { Ok(()) };
     }
     output::line(match sifting.framing {
         None => {
             "\nSome of these events could have any of several values. --framing http or lines, or --requests with --replies, tells them apart."
         }
         Some(_) => {
-            "\nSome of these events could have any of several values, since their messages have several, do not follow the framing, or have partly expired."
+            "\nSome of these events could have any of several values, since their messages have several, do not follow the framing, have a match of over 1 MiB, or have partly expired."
         }
     })
 }
@@ -179,18 +193,18 @@ fn print_each(
     match rest {
         0 => Ok(()),
         _ => output::line(format!(
-            "... and {rest} more; --limit or --all lists them, and --contains, --sort or --group sifts them"
+            "... and {rest} more; --limit or --all lists them, and --contains, --sort or --group narrows them down"
         )),
     }
 }
 
-fn print_groups(side: Side, totals: &Involved) -> anyhow::Result<()> {
-    for EventGroup { name, events, first, recording_name } in &totals.groups {
+fn print_groups(side: Side, totals: &Involved, limit: usize) -> anyhow::Result<()> {
+    for EventGroup { name, events, first, recording_name } in totals.groups.iter().take(limit) {
         let events = HumanCount(events.0).to_string();
         let place = recording_name.as_ref().map_or(String::new(), |name| format!(" of {name}"));
         output::line(format!("{events:>12}  {name:<24}  the first is {side} {}{place}", first.0))?;
     }
-    match totals.further_groups as u64 {
+    match (totals.further_groups + totals.groups.len().saturating_sub(limit)) as u64 {
         0 => Ok(()),
         rest => output::line(format!(
             "... and {}; --limit or --all lists them",

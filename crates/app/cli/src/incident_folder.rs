@@ -29,7 +29,9 @@ pub(crate) fn check<'a>(folder: &Path, names: impl Iterator<Item = &'a str>) -> 
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Ok(content) if ledger.contains(&ledger_line(&file, &content)) => {}
             _ => {
-                let problem = anyhow!("it is not as this command saved it; move it away first");
+                let problem = anyhow!(
+                    "this command did not write that file, or it has been changed since; move it away first"
+                );
                 return Err(bad_input(problem.context(writing(&path))));
             }
         }

@@ -1,19 +1,19 @@
 //! What `sources` and `sinks` share: a query at the grain of bytes, told in events.
 
 use anyhow::anyhow;
-use contrail_api::{Direction, POLICY_FOR_PEOPLE, PolicyNote};
+use contrail_api::{Direction, POLICY_FOR_PEOPLE, PolicyNote, SourcePattern};
 use contrail_machine::Event;
 use contrail_query::sets::{Block, Rows};
 use contrail_query::{Observed, Policy, Query, Range, Selector, Term};
 use contrail_recording::{Recording, Side};
-use contrail_views::{Ends, Marked, Sifting};
+use contrail_views::{Ends, Marked, PatternError, Sifting};
 use serde_json::{Value, json};
 
 use crate::{
     across, advice,
     exit::bad_input,
     found::{self, Found},
-    listing::{Filter, Sift, Style, noun},
+    listing::{Filter, Sift, Style, noun, say_if_without_peers},
     local::{self, Local},
     output,
     pair_file::PairFile,
@@ -25,12 +25,15 @@ use crate::{
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
-    /// Ask only about the bytes at these offsets within it: 4, or 4-11
+    /// Ask only about these byte offsets within the event: 4, or 4-11
     #[arg(long, value_name = "RANGE", value_parser = values::range)]
     bytes: Option<Range>,
-    /// Ask only about the bytes of this text, wherever it occurs there. It may have \n, \r, \t, \\ and \x1b
+    /// Ask only about this text, wherever it occurs in the event. Escapes: \n \r \t \\ \x1b
     #[arg(long, value_name = "TEXT", conflicts_with = "bytes", allow_hyphen_values = true)]
     text: Option<Text>,
+    /// Only `sinks` has an option for it.
+    #[arg(skip)]
+    pub(crate) pattern: Option<String>,
     #[arg(long, value_parser = values::policy, default_value_t = POLICY_FOR_PEOPLE)]
     #[arg(help = advice::POLICY_HELP)]
     pub(crate) policy: Policy,
@@ -78,7 +81,9 @@ pub(crate) async fn of_events(
     let filter = options.selector_of_the_answer(recording).await?;
     let own = asked.selector.clone();
     let [sources, sinks] = if side == Side::Inputs { [own, filter] } else { [filter, own] };
-    let query = Query { sources, sinks, policy: options.policy, ..Query::default() };
+    // The rows of many events can be far larger than their ends, which are all that is shown.
+    let ends = numbers.first != numbers.last && !options.services.across;
+    let query = Query { sources, sinks, policy: options.policy, ends, ..Query::default() };
     let (rec, number) = (target.as_typed(), asked.first.number);
     let next = match side {
         Side::Inputs => format!(
@@ -86,7 +91,16 @@ pub(crate) async fn of_events(
              branches read it.\nFor TIME, give the time of the request that went wrong."
         ),
         Side::Outputs => {
-            format!("`contrail why {rec} --output {number}` shows the decisions that led to it.")
+            let why = format!(
+                "`contrail why {rec} --output {number}` shows the decisions that led to it."
+            );
+            match options.policy {
+                Policy::Table => format!(
+                    "{why}\nIf you suspect input N, `contrail explain {rec} --input N --output {number}` \
+                     finds any look-up that has cut its flow."
+                ),
+                _ => why,
+            }
         }
     };
     let room = options.local.resources.room_for_an_event();
@@ -136,6 +150,17 @@ pub(crate) async fn of_state(
     }
     output::line(heading)?;
     inputs.print_text(&query, &next, &options.style).await
+}
+
+pub(crate) fn matching_sources(
+    recording: &Recording,
+    among: &Selector,
+    pattern: &SourcePattern,
+) -> anyhow::Result<Selector> {
+    contrail_views::matching_sources(recording, among, pattern).map_err(|error| match error {
+        PatternError::Recording(error) => error.into(),
+        refused @ PatternError::Refused(_) => bad_input(refused),
+    })
 }
 
 /// A script's query may reach past the end, but a person who names no real byte has mistyped.
@@ -214,6 +239,14 @@ impl Options {
         let term =
             Term { events: numbers, bytes: self.bytes.unwrap_or(Range::ALL), ..Term::EVERYTHING };
         let first = first_selected(recording, side, term)?;
+        if let Some(expression) = self.pattern.clone() {
+            let pattern = SourcePattern { expression, ignore_case: false, may_widen: false };
+            let selector = matching_sources(recording, &Selector { terms: vec![term] }, &pattern)?;
+            let missing = || bad_input(anyhow!("the pattern matches nothing in those inputs"));
+            let first =
+                first_selected(recording, side, *selector.terms.first().ok_or_else(missing)?)?;
+            return Ok(Asked { side, selector, first, is_text: true });
+        }
         let Some(text) = &self.text else {
             return Ok(Asked {
                 side,
@@ -280,11 +313,11 @@ impl Options {
     /// Runs that outgrow their allowance wait on the disk until the engine has ended.
     async fn gather(&mut self, target: &Target, query: &Query) -> anyhow::Result<Ends> {
         let allowance = self.local.resources.set_aside();
-        let (mut ends, mut files) = (Ends::default(), [PairFile::default(), PairFile::default()]);
+        let (mut ends, mut files) = (Ends::of(query), [PairFile::default(), PairFile::default()]);
         let take = &mut |block: &Block| {
             ends.add_rows(&Rows::unpack(block)?);
             if ends.memory_bytes() > allowance.beside_the_engine {
-                let (sources, sinks) = std::mem::take(&mut ends).into_runs();
+                let (sources, sinks) = std::mem::replace(&mut ends, Ends::of(query)).into_runs();
                 for (file, runs) in files.iter_mut().zip([sources, sinks]) {
                     runs.iter().try_for_each(|run| file.push([run.first, run.last]))?;
                 }
@@ -312,6 +345,7 @@ impl Options {
     ) -> anyhow::Result<[Found; 2]> {
         let room = self.local.resources.room_for_an_event();
         let sifted = self.sifting()?;
+        say_if_without_peers(&sifted.filter, recording, None)?;
         let plain =
             Sifting { limit: sifted.limit, event_bytes_max: Some(room), ..Sifting::default() };
         let ends = self.gather(target, query).await?;

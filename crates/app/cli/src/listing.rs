@@ -8,7 +8,7 @@ use contrail_recording::{ChannelInfo, EventBytes, Legend, Matching, Needle, Reco
 use contrail_views::{EventFilter, OTHER_GROUPS, Sifting};
 use serde::{Serialize, ser::SerializeMap};
 
-use crate::{exit::bad_input, local, text::Text, values, words};
+use crate::{exit::bad_input, help, local, output, text::Text, values, words};
 
 /// How much of one event a person sees without `--all`.
 const LINES_MAX: usize = 6;
@@ -19,6 +19,7 @@ const BYTES_HELD_PER_BYTE: u64 = 6;
 const BYTES_HELD_PER_BYTE_OF_WHOLE_TEXT: u64 = 32;
 
 #[derive(Debug, clap::Args)]
+#[command(next_help_heading = help::FILTERS)]
 pub(crate) struct Filter {
     /// List only events on this channel, or on these: 7, or 7-9
     #[arg(long, value_name = "RANGE", value_parser = values::range)]
@@ -33,18 +34,19 @@ pub(crate) struct Filter {
 
 /// What an event must hold, and who must be at the other end of its connection.
 #[derive(Debug, clap::Args)]
+#[command(next_help_heading = help::FILTERS)]
 pub(crate) struct Search {
-    /// List only events that hold this text, alone or together on one channel. It may have \n, \r, \t, \\ and \x1b
+    /// List only events that contain this text, even if it spans several. Escapes: \n \r \t \\ \x1b
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     contains: Option<Text>,
     /// List only events that this regular expression matches
     #[arg(long, alias = "regex", value_name = "REGEX", conflicts_with = "contains")]
     #[arg(allow_hyphen_values = true)]
     matches: Option<String>,
-    /// Take capitals and small letters alike
+    /// Ignore case in texts and regular expressions that filter or group events
     #[arg(long, short = 'i')]
     ignore_case: bool,
-    /// Find the text only as whole words. After the first such search, an index skips most of a run
+    /// Match --contains only as whole words. The first such search builds an index for later ones
     #[arg(long, short = 'w', requires = "contains")]
     whole_word: bool,
     /// List only events of connections with this peer: 10.1.2.3, 10.1.2.3:4567 or 10.1.0.0/16
@@ -57,36 +59,44 @@ pub(crate) struct Search {
 pub(crate) struct Sift {
     #[command(flatten)]
     search: Search,
-    /// Which to list first: earliest, latest, or bytes (those with the most in the answer)
-    #[arg(long, value_name = "ORDER", value_parser = values::word::<Order>)]
-    sort: Option<Order>,
-    /// Count the events by their first word, their channel, their minute, their peer or their port
-    #[arg(long, value_name = "word|channel|minute|peer|port", value_parser = values::word::<Grouping>)]
+    /// Count the events by word (their first), channel, minute, peer or port
+    #[arg(long, value_name = "KEY", value_parser = values::word::<Grouping>)]
+    #[arg(help_heading = help::GROUPS)]
     group: Option<Grouping>,
-    /// Count the events by what this regular expression's first group takes from their messages. On a shared connection that may be `ann or bob`
+    /// Count the events by a value in their messages, such as a customer: the first group of this regular expression
     #[arg(long, value_name = "REGEX", allow_hyphen_values = true)]
+    #[arg(help_heading = help::GROUPS)]
     field: Option<String>,
-    /// Say how connections divide into requests and replies, so that each byte gets the field of its own request
+    /// Match each reply to its request by this protocol. Otherwise --field may say `ann or bob`
     #[arg(long, value_name = "http|lines", value_parser = values::word::<Framing>, requires = "field")]
+    #[arg(help_heading = help::GROUPS)]
     framing: Option<Framing>,
     /// In place of --framing: a request begins at each line that this regular expression matches
     #[arg(long, value_name = "REGEX", allow_hyphen_values = true, conflicts_with = "framing")]
     #[arg(requires_all = ["field", "replies"])]
+    #[arg(help_heading = help::GROUPS)]
     requests: Option<String>,
     /// With --requests: a reply begins at each line that this regular expression matches
     #[arg(long, value_name = "REGEX", allow_hyphen_values = true, requires = "requests")]
+    #[arg(help_heading = help::GROUPS)]
     replies: Option<String>,
-    /// List the events of the group that has this name, or that could have this value of the field
+    /// List the events of one group, or all that could have this value of --field
     #[arg(long, value_name = "NAME", allow_hyphen_values = true)]
+    #[arg(help_heading = help::GROUPS)]
     within: Option<String>,
+    /// Sort the events: earliest, latest, or bytes (most bytes in the answer first)
+    #[arg(long, value_name = "ORDER", value_parser = values::word::<Order>)]
+    #[arg(help_heading = help::OUTPUT)]
+    sort: Option<Order>,
 }
 
 #[derive(Debug, Default, clap::Args)]
+#[command(next_help_heading = help::OUTPUT)]
 pub(crate) struct Style {
-    /// The most events to list
+    /// List at most this many
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: usize,
-    /// List every event, with all of its bytes
+    /// List everything, and show each event in full
     #[arg(long, conflicts_with = "limit")]
     all: bool,
     /// Print one JSON object
@@ -156,6 +166,9 @@ impl Sift {
             order: self.sort.unwrap_or_default(),
             within: self.within.clone(),
             limit: style.limit(),
+            // Their values are counted.
+            lists_every_group: self.field.is_some() && !style.json,
+            folds_program_files: !style.all && !style.json,
             event_bytes_max: Some(room),
             ..Sifting::default()
         };
@@ -168,7 +181,9 @@ impl Sift {
                 "--within needs --group or --field".into()
             }
             Ok(_) if self.within.as_deref() == Some(OTHER_GROUPS) => {
-                format!("--all names the groups within {OTHER_GROUPS}")
+                format!(
+                    "{OTHER_GROUPS} stands for many small groups; list them with --all, and give one to --within"
+                )
             }
             Ok(sifting) => return Ok(sifting),
         };
@@ -232,7 +247,7 @@ impl Entry {
         let excerpt = words::excerpt(&self.bytes, &[], 1);
         let (first, rest) = excerpt.split_once('\n').unwrap_or_default();
         let more = if rest.is_empty() { "" } else { "..." };
-        format!("input {}: {}{more}", self.event.number, first.trim_start())
+        format!("{} {}: {}{more}", self.side, self.event.number, first.trim_start())
     }
 
     fn text_within(&self, lines_max: usize) -> String {
@@ -324,6 +339,22 @@ pub(crate) async fn times_between(
     }
     let (Time(first), Time(last)) = recording.time_span().await?.unwrap_or_default();
     contrail_api::times_between(from, to, Range { first, last }).map_err(bad_input)
+}
+
+/// An empty result must not suggest that the peer was absent, if the run could have named none.
+pub(crate) fn say_if_without_peers(
+    filter: &EventFilter,
+    recording: &Recording,
+    name: Option<&str>,
+) -> anyhow::Result<()> {
+    if filter.peers.is_some() && !Legend::new(recording).speaks_protocol()? {
+        say!(
+            "--peer matches nothing in {}, whose guest has channels without network addresses. \
+             Use --channel instead.",
+            output::escaped(name.unwrap_or("this run"))
+        );
+    }
+    Ok(())
 }
 
 pub(crate) fn check_room(side: Side, event: &Event, needed: u64, room: u64) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use contrail_recording::Recording;
 use indicatif::ProgressBar;
 use object_store::ObjectStore;
 
-use crate::{executor, exit::bad_input, files, progress, remote::DeliverBlocks, values};
+use crate::{executor, exit::bad_input, files, help, progress, remote::DeliverBlocks, values};
 
 /// `--jobs` may pass the machine's cores up to this. Many more would only make work of scheduling.
 const JOBS_ALWAYS_ALLOWED: NonZeroUsize = NonZeroUsize::new(64).unwrap();
@@ -41,34 +41,36 @@ pub(crate) struct Question<'a> {
 }
 
 #[derive(Debug, clap::Args)]
-#[command(next_help_heading = "On this machine")]
 pub(crate) struct Local {
-    /// Use the plain single-threaded pass, against which the engine is checked
+    #[command(flatten)]
+    pub(crate) resources: Resources,
+    /// Answer with the slow sequential pass, to check the parallel engine's answer
     // It gains an answer that owes nothing to the engine, so turn it on only to check one. No gain
     // in speed was measured. Off by default, since it interprets on one core. On a busy machine,
     // an early version took 6 to 13 s for 1e9 instructions of routing under `copy` or `data`
     // (`journal/bench-oracle.md`).
     #[arg(long)]
+    #[arg(help_heading = help::ENGINE)]
     pub(crate) sequential: bool,
-    /// Replay the recording even if it is linked; this also holds on a cluster
+    /// Ignore the linked graph and replay the recording, also on a cluster
     // It gains an answer that owes nothing to the graph, so turn it on to check a linked answer
     // (`journal/one-benchmark-program.md`) or to time a replay. Off by default, since it is slower:
     // on a cluster, a narrow query on 5e9 instructions of routing took 1.23 s cold, and a median of
-    // 0.055 s linked (`docs/internals/benchmarks.md`).
+    // 0.055 s linked (`journal/earlier-documents/benchmarks.md`).
     #[arg(long)]
+    #[arg(help_heading = help::ENGINE)]
     pub(crate) cold: bool,
-    #[command(flatten)]
-    pub(crate) resources: Resources,
 }
 
 #[derive(Debug, Default, clap::Args)]
+#[command(next_help_heading = help::RESOURCES)]
 pub(crate) struct Resources {
     #[command(flatten)]
     jobs: Jobs,
-    /// The most memory to use, such as 8GiB [default: three quarters of what is free]
+    /// Use at most this much memory, such as 8GiB [default: three quarters of what is free]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// A folder for summaries, which spare later queries a replay
+    /// Cache intermediate results in this folder, so that later queries replay less
     // Give it when you will ask several questions of a recording that is not linked. On SQLite at
     // 1e11 instructions, a first question about the state took 398 core-seconds and a second 34.8
     // (one run of a development build, on a busy machine; `journal/questions.md`). Off by default;
@@ -77,7 +79,7 @@ pub(crate) struct Resources {
     #[arg(long, env = "CONTRAIL_CACHE", value_name = "DIR|none", default_value = "none")]
     #[arg(value_parser = values::path_or_nothing())]
     cache: PathBuf,
-    /// The most that the cache may hold
+    /// Limit the cache to this size
     #[arg(long, value_name = "SIZE", default_value = "20GiB")]
     cache_size: ByteSize,
     /// Write a trace of the query's tasks to this file, which Perfetto opens
@@ -85,21 +87,24 @@ pub(crate) struct Resources {
     // question. Off by default, since no answer needs the file. Neither a gain nor its cost was
     // measured.
     #[arg(long, value_name = "FILE")]
+    #[arg(help_heading = help::ENGINE)]
     trace: Option<PathBuf>,
-    /// Cut epochs at each multiple of this; it changes the speed, and never the answer
+    /// Split the run into parallel tasks every N instructions; this never changes the answer
     // Off by default, since the planner fits its cuts to the work. Give it only to check answers
     // under other cuts. No gain in speed was measured, and no journal entry covers it.
     #[arg(long, value_name = "N", value_parser = values::positive_count)]
+    #[arg(help_heading = help::ENGINE)]
     epoch_instructions: Option<u64>,
-    /// Make summaries for a narrow query whose span is shorter than this; it never changes the answer
+    /// Analyze spans of fewer instructions in full, even for a narrow query; this never changes the answer
     #[arg(long, env = "CONTRAIL_SCOUT_FROM_INSTRUCTIONS", value_name = "N", value_parser = values::positive_count)]
     #[arg(default_value_t = contrail_engine::SCOUT_FROM_INSTRUCTIONS)]
+    #[arg(help_heading = help::ENGINE)]
     scout_from_instructions: u64,
 }
 
 #[derive(Debug, Default, clap::Args)]
 pub(crate) struct Jobs {
-    /// How many cores to use [default: all]
+    /// Use this many cores [default: all]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
 }
@@ -236,7 +241,7 @@ pub(crate) fn explain(failure: Failure) -> anyhow::Error {
 pub(crate) fn check_memory(bytes: u64, allowed: u64) -> anyhow::Result<()> {
     match bytes <= allowed {
         true => Ok(()),
-        false => Err(over_budget("the answer is too large to sum up in this much memory")),
+        false => Err(over_budget("the answer is too large to summarize in this much memory")),
     }
 }
 

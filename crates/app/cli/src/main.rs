@@ -12,6 +12,7 @@ mod across;
 mod advice;
 mod cluster;
 mod commands;
+mod confined;
 mod control_group;
 mod crash;
 mod decisions;
@@ -20,18 +21,21 @@ mod exit;
 mod files;
 mod finding;
 mod found;
+mod help;
 mod incident_folder;
 mod influence;
 mod listing;
 mod live;
 mod local;
 mod many;
+mod opaque;
 mod output;
 mod pair_file;
 mod preparation;
 mod printer;
 mod progress;
 mod pulse;
+mod question;
 mod recording_folder;
 mod remote;
 mod sandbox;
@@ -50,9 +54,16 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::Parser;
 
-/// Which inputs influenced this output, and what did this input touch?
+/// Record a program, then ask which inputs influenced an output, or which outputs an input touched
 #[derive(Debug, Parser)]
 #[command(name = "contrail", version)]
+#[command(after_help = "A guest is the recorded program. An event is one of its inputs or outputs.
+
+To try it out:
+  contrail generate routing --out morning    record a built-in guest
+  contrail events morning --outputs          list its outputs, with their numbers
+  contrail sources morning --output 100      find the inputs that influenced one
+  contrail ui morning                        do the same in a web browser")]
 struct CommandLine {
     #[command(subcommand)]
     command: commands::Command,

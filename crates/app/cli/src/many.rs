@@ -22,11 +22,12 @@ use crate::{
     values,
 };
 
-const REQUESTS_AT_ONCE: usize = 8;
+/// Each waits for the audit log, and those that a node has at once share that wait.
+pub(crate) const REQUESTS_AT_ONCE: usize = 48;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Labels {
-    /// Of a cluster's recordings, take only those with this label; may be repeated
+    /// Use only the cluster's recordings that have this label; may be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = values::label)]
     labels: Vec<(String, String)>,
 }
@@ -54,6 +55,13 @@ impl Labels {
 }
 
 impl Run {
+    /// The same, read through another node. Each `lane` is one choice of node.
+    pub(crate) fn on_lane(&self, lanes: &mut Vec<Client>, lane: usize) -> Option<Run> {
+        let Run::OnCluster(client, name, span) = self else { return None };
+        lanes.extend((lanes.len()..=lane).map(|lane| client.spread(lane)));
+        Some(Run::OnCluster(lanes[lane].clone(), name.clone(), *span))
+    }
+
     pub(crate) fn name(&self) -> String {
         match self {
             Run::Folder(path) => recording_folder::name(path),
@@ -94,7 +102,7 @@ pub(crate) async fn on_cluster(
 ) -> anyhow::Result<(Vec<Run>, u64)> {
     let (deadline, mut present) = (Instant::now() + SAVES_WAIT_MAX, None);
     loop {
-        let (RecordingList { recordings, newcomers }, now) = dated_list(client).await?;
+        let (RecordingList { recordings, newcomers, .. }, now) = dated_list(client, filter).await?;
         filter.check_unit(&recordings).map_err(bad_input)?;
         let saved =
             filter.runs_among(recordings).into_iter().map(|(it, span)| ((&it).into(), span));
@@ -113,9 +121,13 @@ pub(crate) async fn on_cluster(
 }
 
 /// With the time of the request. Where this machine's clock differs from the node's, the node's counts.
-async fn dated_list(client: &Client) -> anyhow::Result<(RecordingList, u64)> {
+async fn dated_list(
+    client: &Client,
+    filter: &RecordingFilter,
+) -> anyhow::Result<(RecordingList, u64)> {
     let (own_time, sent) = (unix_nanoseconds(), Instant::now());
-    let request = |node: &Node| node.request(Method::GET, "/v1/recordings");
+    let filter = RecordingFilter { to_search: Some(true), ..filter.clone() };
+    let request = |node: &Node| node.request(Method::GET, "/v1/recordings").query(&filter);
     let reply = client.exchange(request, |reply| async move {
         let date =
             reply.headers().get("date").and_then(|it| rfc2822::parse(it.to_str().ok()?).ok());

@@ -54,7 +54,7 @@ impl<'a, T: Send + 'static> Preparations<'a, T> {
         let (mut first, saving) = (self.next)(0);
         if timeout(PATIENCE, &mut first.task).await.is_err() {
             say_later(format!(
-                "warning: the disk has not answered in {PATIENCE:?}. The run begins, and waits in memory"
+                "warning: the disk has not answered in {PATIENCE:?}. Recording begins anyway, and is buffered in memory"
             ));
         }
         if matches!(&first.task, MaybeDone::Done(Ok(Err(error))) if !is_disk_trouble(error)) {

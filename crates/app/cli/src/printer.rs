@@ -15,21 +15,21 @@ use crate::{
     exit::bad_input,
     files::{Draft, writing},
     listing, output,
-    table::{CsvReader, Destination, Encoding, Events, Table},
+    table::{Destination, Encoding, Events, Table},
 };
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Form {
-    /// How to write the answer
+    /// The answer's format
     #[arg(long, default_value = "canonical")]
     format: Format,
     /// The same as --format json
     #[arg(long, conflicts_with = "format")]
     json: bool,
-    /// Write it to this file, which appears only once the answer is complete
+    /// Write the answer to this file, which appears only once the answer is complete
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Add the number, time, channel and text of each sink's and source's event to a table
+    /// With csv or parquet: add the number, time, channel and text of each sink's and source's event
     // Turn it on when people will read the table: it spares them joining positions to events. Off
     // by default; no entry records why, but the client must look each event up
     // (`journal/tables-and-alerts.md`). Neither the gain nor that cost was measured.
@@ -43,10 +43,8 @@ pub(crate) enum Format {
     Canonical,
     /// One object, which is closed only once the answer is complete
     Json,
-    /// A table with the columns sink, source_first and source_last, for programs to read
+    /// A table with the columns sink, source_first and source_last
     Csv,
-    /// The same table as a CSV file for Excel and the like, in which texts and times begin with an apostrophe
-    Spreadsheet,
     /// The same table, for pandas, DuckDB and the like
     Parquet,
 }
@@ -72,7 +70,7 @@ impl Format {
         match self {
             Format::Canonical => "txt",
             Format::Json => "json",
-            Format::Csv | Format::Spreadsheet => "csv",
+            Format::Csv => "csv",
             Format::Parquet => "parquet",
         }
     }
@@ -96,18 +94,14 @@ impl Form {
     ) -> anyhow::Result<Printer> {
         let format = if self.json { Format::Json } else { self.format };
         if events.is_some() && matches!(format, Format::Canonical | Format::Json) {
-            return Err(bad_input(anyhow!(
-                "--with-events needs --format csv or parquet, or spreadsheet"
-            )));
+            return Err(bad_input(anyhow!("--with-events needs --format csv or parquet")));
         }
         if format == Format::Parquet && self.out.is_none() && io::stdout().is_terminal() {
             return Err(bad_input(anyhow!("Parquet is not text: name a file with --out")));
         }
         let (destination, unfinished): (Destination, _) = match &self.out {
             // Only a table has the events' texts, which are exact anywhere but on a terminal.
-            None if matches!(format, Format::Csv | Format::Spreadsheet)
-                && io::stdout().is_terminal() =>
-            {
+            None if format == Format::Csv && io::stdout().is_terminal() => {
                 (Box::new(output::Text::new()), None)
             }
             None => (Box::new(output::Stream), None),
@@ -126,8 +120,7 @@ impl Form {
         let encoder = match format {
             Format::Canonical => Encoder::Canonical(ParallelSpelling::new(destination)),
             Format::Json => Encoder::Json(destination, note.clone()),
-            Format::Csv => table(Encoding::Csv(CsvReader::Program), destination)?,
-            Format::Spreadsheet => table(Encoding::Csv(CsvReader::Spreadsheet), destination)?,
+            Format::Csv => table(Encoding::Csv, destination)?,
             Format::Parquet => table(Encoding::Parquet, destination)?,
         };
         Ok(Printer { encoder, unfinished, joiner: Joiner::default(), rows: 0 })

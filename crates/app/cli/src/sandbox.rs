@@ -94,11 +94,11 @@ pub(crate) async fn restore_checkpoints(
         Sandbox { recording, resources }.inspect(&[Remake(hash)], 2, take).await?;
         anyhow::Ok(Some(stored).filter(|stored| !stored.is_empty()))
     };
-    let failed = || format!("cannot make the missing checkpoints of {} again", folder.display());
+    let failed = || format!("cannot recompute the missing checkpoints of {}", folder.display());
     let count = contrail_spool::restore_checkpoints(folder, remake).await.with_context(failed)?;
     if count > 0 {
         say!(
-            "Mended the recording: made {} of checkpoints again.",
+            "Repaired the recording by recomputing {} of checkpoints.",
             words::counted(count, "missing chunk")
         );
     }

@@ -36,7 +36,7 @@ const REMINDER_PERIOD: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct SpoolRoot {
-    /// Where live and piped runs wait for the cluster [default: ~/.local/state/contrail/spool]
+    /// The folder that buffers live and piped runs until the cluster has them [default: ~/.local/state/contrail/spool]
     #[arg(long, env = "CONTRAIL_SPOOL", value_name = "FOLDER")]
     #[arg(value_parser = values::path_or_nothing())]
     spool: Option<PathBuf>,
@@ -75,7 +75,11 @@ struct Warning {
 impl SpoolRoot {
     pub(crate) fn path(&self) -> anyhow::Result<PathBuf> {
         let given = self.spool.clone().filter(|path| path != "");
-        let no_home = || bad_input(anyhow!("this user has no home; name a folder with --spool"));
+        let no_home = || {
+            bad_input(anyhow!(
+                "this user has no home folder for the spool; name a folder with --spool"
+            ))
+        };
         given.or_else(contrail_spool::default_root).ok_or_else(no_home)
     }
 }
@@ -182,7 +186,7 @@ impl Announcer {
             Report::Failed(error) => self.warn(error),
             Report::Recovered => {
                 self.last_warning = None;
-                say_later("The cluster takes the run again.".into());
+                say_later("The cluster is accepting the run's data again.".into());
             }
         }
     }

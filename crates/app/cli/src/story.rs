@@ -1,8 +1,8 @@
 //! An explanation's steps as a person reads them: grouped by function, with the long rests between.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use contrail_api::{Code, Place, Step, StepKind};
+use contrail_api::{Code, Cut, Place, Step, StepKind};
 use contrail_machine::Time;
 use indicatif::HumanCount;
 
@@ -16,15 +16,22 @@ pub(crate) fn tell(steps: &[Step], each_instruction: bool) -> String {
     let is_one_line = |before: &Step, next: &Step| {
         !each_instruction
             && next.code.line.is_some()
-            && (&before.code, &before.caller) == (&next.code, &next.caller)
+            && (&before.code, &before.caller, &before.script)
+                == (&next.code, &next.caller, &next.script)
             && rest(before, next).is_none()
     };
     let (mut lines, mut heading, mut before) = (Vec::new(), String::new(), None);
+    let mut script = &None;
     for steps in steps.chunk_by(is_one_line) {
         let (first, last) = (&steps[0], &steps[steps.len() - 1]);
         if let Some(rest) = before.replace(last).and_then(|before| rest(before, first)) {
             lines.extend([String::new(), rest, String::new()]);
         }
+        if let Some(code) = first.script.as_ref().filter(|_| first.script != *script) {
+            lines.push(format!("== the script is in {}", place_in_code(code, first.pc)));
+            heading.clear();
+        }
+        script = &first.script;
         let own = heading_of(first);
         if own != heading {
             lines.push(own.clone());
@@ -46,6 +53,28 @@ pub(crate) fn tell(steps: &[Step], each_instruction: bool) -> String {
     lines.join("\n")
 }
 
+/// Where `table` loses a path that `index` has found, and how to mend that.
+pub(crate) fn tell_cuts(cuts: &[Cut]) -> String {
+    let line = |cut: &Cut| {
+        let verb = if cut.is_store { "stores into" } else { "looks up in" };
+        let table = cut.table.clone().unwrap_or_else(|| format!("memory at {:#x}", cut.address));
+        format!("\n    {} {verb} {table}", place_in_code(&cut.code, cut.pc))
+    };
+    let mut text = format!(
+        "The value is used as an address here, which only policy index follows:{}",
+        String::from_iter(cuts.iter().map(line))
+    );
+    // No declaration makes `table` follow a store.
+    let name = |cut: &Cut| cut.table.clone().or(cut.function.clone()).filter(|_| !cut.is_store);
+    if let Some(names) = Option::<BTreeSet<String>>::from_iter(cuts.iter().map(name)) {
+        text += &format!(
+            "\nTo have policy table follow that in later recordings, run the kit's\n    follow-look-ups PROGRAM{}",
+            String::from_iter(names.iter().map(|name| format!(" '{name}'")))
+        );
+    }
+    text
+}
+
 /// Such as `handle_label shipments.c:165`.
 pub(crate) fn place_in_code(code: &Code, pc: u32) -> String {
     let line = Some(line_of(code)).filter(|line| !line.is_empty());
@@ -59,7 +88,9 @@ fn heading_of(step: &Step) -> String {
     let caller =
         caller.map(|caller| format!(", called by {} {}", function(caller), line_of(caller)));
     let time = words::time(Time(step.time.0));
-    format!("{time}  in {}{}", function(&step.code), caller.unwrap_or_default().trim_end())
+    let inlined = |code| format!(", inlined into {} {}", function(code), line_of(code));
+    let inlined = String::from_iter(step.inlined_into.iter().map(inlined));
+    format!("{time}  in {}{inlined}{}", function(&step.code), caller.unwrap_or_default().trim_end())
 }
 
 fn line_of(code: &Code) -> String {

@@ -26,7 +26,7 @@ use crate::{
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Target {
-    /// The recording's folder; or on a cluster its ID, the start of that, its name, or NAME@TIME
+    /// The recording: a folder, or on a cluster a name, NAME@TIME, an ID or a prefix of an ID
     #[arg(value_name = "REC")]
     recording: PathBuf,
     #[command(flatten)]
@@ -122,7 +122,9 @@ impl Target {
         let lifetime = match self.on_cluster().await? {
             _ if recording.facts().end != Ending::CutShort => Default::default(),
             Some((client, id)) => {
-                SavedRecording::lifetime_of(&id.to_string(), &client.recordings().await?)
+                let client = &client;
+                let list = |filter| async move { client.recordings_that_fit(&filter).await };
+                SavedRecording::lifetime_of(&id.to_string(), list).await?
             }
             None => pulse::lifetime(&self.recording, recording.facts().instructions),
         };
@@ -138,7 +140,8 @@ impl Target {
         let mut problem = "the run did not end in a fault".to_owned();
         if let Some((client, _)) = self.on_cluster().await? {
             let (_, _, own) = cluster::find_claim(&client, &self.as_typed()).await?;
-            let mut runs = client.recordings().await?;
+            let namesakes = RecordingFilter::going_by(own.requested_name());
+            let mut runs = client.recordings_that_fit(&namesakes).await?;
             runs.retain(|run| run.is_namesake_of(&own) && run.facts.end == "fault");
             if let Some(run) = runs.iter().max_by_key(|run| run.started()) {
                 let time = words::time(Time(run.last_time.unwrap_or_default().0));

@@ -84,7 +84,7 @@ impl Text {
         }
         if terms.len() > PLACES_MAX {
             return Err(bad_input(anyhow!(
-                "{self} lies at over {PLACES_MAX} places; ask about fewer \
+                "{self} occurs in over {PLACES_MAX} places; ask about fewer \
                  events, or give --bytes"
             )));
         }

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use clap::Parser;
+use contrail_launcher::testing::TestCluster;
 
 const CONTRAIL: &str = env!("CARGO_BIN_EXE_contrail");
 
@@ -152,4 +154,20 @@ fn light_clients_overload_a_cluster_and_the_oracle_checks_every_answer() {
     assert!(printed.contains("0 a cold query's; 0 unchecked; 0 wrong"), "{printed}");
     assert!(printed.contains("tiny answers, overload / full"), "{printed}");
     assert!(printed.contains("reads p90 from the send, burst / full"), "{printed}");
+}
+
+#[test]
+fn a_given_cluster_is_timed_on_a_recording_that_only_it_has() {
+    let cluster = TestCluster::light(2).unwrap().with_nodes(CONTRAIL.as_ref()).unwrap();
+    let generated = Command::new(CONTRAIL)
+        .args(["generate", "routing", "--instructions=3e7", "--upload=day", "--cluster"])
+        .arg(cluster.client_file())
+        .status();
+    assert!(generated.unwrap().success());
+    let given = format!("--cluster {} --uploaded routing=day", cluster.client_file().display());
+    for benchmark in ["first --queries 1", "linked --queries 2 --ask narrow"] {
+        let (printed, outcome) = bench(&format!("{benchmark} {given} --seed 1"));
+        outcome.unwrap();
+        assert!(printed.contains("3 a cold query's; 0 unchecked; 0 wrong"), "{printed}");
+    }
 }

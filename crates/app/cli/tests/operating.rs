@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use contrail_launcher::Role;
 use contrail_launcher::testing::{StartSlot, TestCluster, describe_processes};
 use contrail_settings::{ClientSettings, Secret};
 use rand::prelude::*;
@@ -410,18 +412,14 @@ fn the_backups_of_each_earlier_release_are_restored_for_good() {
     cluster.up_until_disposable("--nodes 1 --cores-per-node 1");
     let identity = fs::read_to_string(cluster.0.join("hosts/node-0/host.toml")).unwrap();
     let identity: toml::Table = identity.parse().unwrap();
-    let read = |name: &str| {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/backups");
-        serde_json::from_slice::<Value>(&fs::read(folder.join(name)).unwrap()).unwrap()
-    };
     let restore = |words: &str, backup: &Value| {
         let file = scratch.path().join("backup");
         fs::write(&file, backup.to_string()).unwrap();
         cluster.command(words).stdin(fs::File::open(file).unwrap()).output().unwrap()
     };
-    let releases = read("expected.json");
+    let releases = old_backup("expected.json");
     for release in releases.as_object().unwrap().keys() {
-        let mut backup = read(&format!("{release}.backup"));
+        let mut backup = old_backup(&format!("{release}.backup"));
         assert_eq!(
             restore("restore", &backup).status.code(),
             Some(2),
@@ -451,6 +449,61 @@ fn the_backups_of_each_earlier_release_are_restored_for_good() {
     (0..3).for_each(|n| fs::remove_dir_all(cluster.0.join(format!("data/etcd-{n}"))).unwrap());
     cluster.must("up");
     check();
+}
+
+#[test]
+fn the_first_start_after_an_upgrade_loses_nothing_to_the_disk_that_the_others_copy() {
+    let cluster = TestCluster::light(1).unwrap();
+    let (backup, expected) = (old_backup("0.2.0.backup"), &old_backup("expected.json")["0.2.0"]);
+    let pairs = backup["writes"].as_array().unwrap().iter().flat_map(|it| it.as_array().unwrap());
+    for pair in pairs {
+        let [key, value] = ["key", "value"]
+            .map(|name| BASE64_STANDARD.decode(pair[name].as_str().unwrap()).unwrap());
+        cluster.etcd_put(str::from_utf8(&key).unwrap(), value).unwrap();
+    }
+    // Until etcd's first snapshot, the others would be sent the log, and not the database.
+    std::thread::scope(|scope| {
+        let fill = || {
+            (0..350).for_each(|_| eventually("a write", || cluster.etcd_put("filler", "").is_ok()))
+        };
+        (0..32).for_each(|_| _ = scope.spawn(fill));
+    });
+    // So its log is as long as any, and it leads.
+    eventually("taking the lead", || cluster.etcd_lead("etcd-0").is_ok());
+    for name in ["etcd-2", "etcd-1", "etcd-0"] {
+        cluster.kill(name).unwrap();
+        let stores = fs::read_dir(cluster.status(name).unwrap().data).unwrap().flatten();
+        let store = stores.map(|it| it.path()).find(|it| it.join("etcd").exists()).unwrap();
+        _ = fs::remove_file(store.join("needs-no-backup"));
+        if name == "etcd-0" {
+            let database = store.join("etcd/member/snap/db");
+            let mut bytes = fs::read(&database).unwrap();
+            for place in 0..bytes.len() {
+                if [&b"/tokens/"[..], b"/queries/"].iter().any(|it| bytes[place..].starts_with(it))
+                {
+                    bytes[place + 1] ^= 2;
+                }
+            }
+            fs::write(database, bytes).unwrap();
+        }
+    }
+    cluster.start_roles(&[Role::Etcd]).unwrap();
+    let cluster = cluster.with_nodes(Path::new(env!("CARGO_BIN_EXE_contrail"))).unwrap();
+    let is_discarded = || matches!(cluster.etcd_get("filler"), Ok(None));
+    eventually("an empty etcd", is_discarded);
+    let folder = cluster.client_file().parent().unwrap().to_owned();
+    let token = expected["token"].as_str().unwrap();
+    let words = format!("results {} --format canonical", expected["query"].as_str().unwrap());
+    let is_back = || {
+        as_holder(&folder, token, &words).stdout == expected["answer"].as_str().unwrap().as_bytes()
+    };
+    eventually("the answer is back", is_back);
+    assert_is_refused(&folder, expected["revoked_token"].as_str().unwrap());
+}
+
+fn old_backup(name: &str) -> Value {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/backups");
+    serde_json::from_slice(&fs::read(folder.join(name)).unwrap()).unwrap()
 }
 
 #[test]

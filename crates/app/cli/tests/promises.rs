@@ -33,7 +33,10 @@ const SHAPE: Shape = Shape {
     scouts: false,
     blocks: false,
     retention: false,
+    on_demand: false,
 };
+
+const ON_DEMAND: Coverage = Counted("queries answered on demand");
 
 async fn campaign(strikes: &[&str], shape: Shape, coverage: &[Coverage]) {
     let mut folder =
@@ -60,6 +63,7 @@ async fn campaign(strikes: &[&str], shape: Shape, coverage: &[Coverage]) {
     println!("{report}");
     outcome.unwrap();
     assert_eq!(report.verdict.broken(), []);
+    assert_eq!(report.has_answers_on_demand(), shape.on_demand);
     folder.disable_cleanup(false);
 }
 
@@ -86,6 +90,12 @@ async fn every_promise_holds_while_queries_scout() {
     ];
     let coverage = [Counted("queries answered by scouts")];
     campaign(&strikes, Shape { scouts: true, ..SHAPE }, &coverage).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_while_answers_are_computed_on_demand() {
+    let strikes = ["kill:streamer", "pause:streamer", "kill:coordinator", "corrupt:graphs"];
+    campaign(&strikes, Shape { on_demand: true, ..SHAPE }, &[ON_DEMAND]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

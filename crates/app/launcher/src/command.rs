@@ -26,7 +26,7 @@ const WAITING_LIMIT: Duration = Duration::from_secs(10);
 /// Start, inspect and stop a cluster.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// The cluster's folder, or on one of many machines that host's config.
+    /// The cluster's folder. In a cluster of many machines, the folder of this host's config.
     #[arg(long, global = true, default_value = "cluster")]
     dir: PathBuf,
     #[command(subcommand)]
@@ -39,8 +39,9 @@ enum Action {
     ///
     /// A folder that holds a cluster already is started as it is, with its data.
     Up(Shape),
-    /// Show each process.
+    /// Show the state of each process.
     Status {
+        /// Print JSON.
         #[arg(long)]
         json: bool,
         /// Write Prometheus's text format, for the node exporter's textfile collector.
@@ -53,7 +54,7 @@ enum Action {
         #[arg(long, conflicts_with = "wait")]
         check: bool,
     },
-    /// Bring one stopped process back.
+    /// Start one stopped process again.
     Start { name: String },
     /// Stop every process. The data stays.
     Down,
@@ -65,7 +66,7 @@ enum Action {
     ///
     /// After each step, copy the hosts' configs out and restart one host at a time.
     RotateCertificates,
-    /// Run one host's config in the foreground, and restart whatever ends.
+    /// Run one host's config in the foreground, and restart any process that exits.
     Run,
     /// Let the monitors or the storage daemons go on without the members whose disks are gone for good.
     ///
@@ -73,7 +74,7 @@ enum Action {
     /// gives up the placement groups that no host holds any more. etcd needs this only before any node has
     /// copied its data to the store.
     AcceptLoss {
-        /// A member that is waiting for them.
+        /// A surviving member that is waiting for the lost ones.
         name: String,
     },
     /// Bring back the tokens and queries of a backup that release 0.3.0 or an earlier one has made.

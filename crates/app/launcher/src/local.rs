@@ -31,10 +31,10 @@ pub(crate) struct Shape {
     /// How many nodes to start, beside etcd and the store.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(..=i64::from(NODES_MAX)))]
     pub nodes: u8,
-    /// By default the nodes divide this machine's cores among them.
+    /// How many cores each node gets. By default the nodes divide this machine's cores among them.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub cores_per_node: Option<u32>,
-    /// By default 4 GiB a core, or less if the nodes would take over half of the machine.
+    /// How much memory each node gets. By default 4 GiB a core, or less if the nodes would take over half of the machine.
     #[arg(long)]
     pub memory_per_node: Option<ByteSize>,
     /// How many storage daemons to start.
@@ -54,7 +54,7 @@ pub(crate) struct Shape {
     // spares them naming readers, a gain that was not measured.
     #[arg(long = "default-reader", value_name = "READER")]
     pub default_readers: Vec<String>,
-    /// Link every upload under this policy, and follow every growing run. May be repeated.
+    /// Link every upload under this policy, and every live run as it grows. May be repeated.
     // Sets `Limits::link_on_upload`, which has the conditions of these figures. Give it when first
     // answers must be quick: a followed run's outputs of a minute ago took 0.25 to 0.37 s. Off by
     // default, since such a run is replayed even if nobody asks (`journal/growing-runs.md`).
@@ -133,7 +133,7 @@ pub(crate) fn create_with_hosts(
         chunk_cache: Some(CACHE),
         graph_cache: Some(CACHE),
     };
-    let access = Access { default_readers: shape.default_readers.clone(), sign_on: None };
+    let access = Access { default_readers: shape.default_readers.clone(), ..Access::default() };
     let limits = Limits { link_on_upload: shape.link_on_upload.clone(), ..Limits::default() };
     let cluster =
         ClusterFile { defaults, access, limits, hosts: hosts.collect(), ..ClusterFile::default() };

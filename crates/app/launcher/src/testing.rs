@@ -358,7 +358,8 @@ impl TestCluster {
     }
 
     /// Writes a key through whichever etcd member takes it. Not for asynchronous tests.
-    pub fn etcd_put(&self, key: &str, value: &str) -> Result<()> {
+    pub fn etcd_put(&self, key: &str, value: impl AsRef<[u8]>) -> Result<()> {
+        let value = value.as_ref();
         self.etcd_client()?.on_any(|member| member.put(key, value, None))
     }
 

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use crate::Error;
 
 const ANSWERS: &str = "answers";
-const TRACE_BYTES_MAX: usize = 16 << 20;
+const TRACE_BYTES_MAX: usize = 24 << 20;
 const TRACE_NAME: &str = "trace";
 const STEP_PREFIX: &str = "step-";
 const ATTEMPT_PREFIX: &str = "attempt";

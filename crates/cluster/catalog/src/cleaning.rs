@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use contrail_settings::{Fullness, Limits};
+use futures::FutureExt;
 
 use crate::state::{CLEANER_KEY, Folder, Seen, Stage};
 use crate::{Catalog, Error, Findings, STEPS_PER_KEPT_PAST, UploadId, layout};
@@ -38,32 +39,46 @@ impl Catalog {
         let idle_rounds_max = abandoned_after.div_duration_f64(round).ceil() as u32;
         loop {
             tokio::time::sleep(round.mul_f64(rand::random_range(0.25..0.75))).await;
-            let turn = async {
-                if self.take_turn(CLEANER_KEY, round).await? {
+            let begin = async {
+                let is_due = self.take_turn(CLEANER_KEY, round).await?;
+                if is_due {
                     self.compare_marks().await?;
                     self.check_etcd_now().await?;
-                    let findings = self.clean(idle_rounds_max).await?;
-                    findings.log();
-                    if let Some(retention) = retention {
-                        // Only the store may know that a troubled folder is held, or has grown.
-                        self.expire(retention, 2 * round, &findings.troubled).await?;
-                    }
-                    if let Some(kept) = kept_past {
-                        self.expire_pasts(kept, 2 * round, &findings.troubled).await?;
-                    }
-                    self.store_ages().await?;
                 }
-                Ok::<(), Error>(())
+                Ok(is_due)
             };
-            if let Err(error) = turn.await {
-                tracing::warn!(%error, "cannot clean the catalog now");
+            if attempt("begin a round", begin).await != Some(true) {
+                continue;
             }
+            // Only the store may know that a troubled folder is held, or has grown. So nothing expires without this.
+            if let Some(findings) =
+                attempt("clean the folders", self.clean_folders(idle_rounds_max)).await
+            {
+                findings.log();
+                let (step, troubled) = (2 * round, &findings.troubled);
+                if let Some(retention) = retention {
+                    attempt("expire recordings", self.expire(retention, step, troubled)).await;
+                }
+                if let Some(kept) = kept_past {
+                    attempt("expire the past of runs", self.expire_pasts(kept, step, troubled))
+                        .await;
+                }
+            }
+            attempt("store the ages", self.store_ages()).await;
+            _ = self.clean_rest().await;
         }
     }
 
-    /// One round: a [`Catalog::rebuild`], then the end of each upload that has received nothing
-    /// for `idle_rounds_max` whole rounds, then the removal of every doomed folder.
+    /// One round, without the expiries. Each kind of object is cleaned though another has failed.
     pub async fn clean(&self, idle_rounds_max: u32) -> Result<Findings, Error> {
+        let findings = self.clean_folders(idle_rounds_max).await;
+        let rest = self.clean_rest().await;
+        findings.and_then(|findings| rest.map(|()| findings))
+    }
+
+    /// A [`Catalog::rebuild`], then the end of each upload that has received nothing
+    /// for `idle_rounds_max` whole rounds, then the removal of every doomed folder.
+    async fn clean_folders(&self, idle_rounds_max: u32) -> Result<Findings, Error> {
         let mut findings = self.rebuild().await?;
         for (name, folder) in self.folders().await? {
             let outcome = match folder.value.stage {
@@ -82,20 +97,42 @@ impl Catalog {
         for name in self.kept_folders().await? {
             findings.note(name, self.release_kept(name).await.map(drop));
         }
-        self.tidy_waiting().await?;
-        self.remove_orphaned_derived().await?;
-        self.forget_old_marks().await?;
-        self.forget_old_revocations().await?;
+        Ok(findings)
+    }
+
+    /// Gives the first failure, and logs each.
+    async fn clean_rest(&self) -> Result<(), Error> {
+        let tasks = [
+            ("the waiting runs", self.tidy_waiting().boxed()),
+            ("the graphs of deleted recordings", self.remove_orphaned_derived().boxed()),
+            ("old marks", self.forget_old_marks().boxed()),
+            ("old revocations", self.forget_old_revocations().boxed()),
+            ("the notes of release 0.1.0", self.remove_retired().boxed()),
+            ("the graphs that a full store has no room for", self.evict_if_full().boxed()),
+        ];
+        let mut outcome = Ok(());
+        for (kind, task) in tasks {
+            let report = |error: &Error| tracing::warn!(%error, "cannot clean up {kind} now");
+            outcome = outcome.and(task.await.inspect_err(report));
+        }
+        outcome
+    }
+
+    async fn remove_retired(&self) -> Result<(), Error> {
         for prefix in layout::RETIRED {
             self.remove_under(&prefix.into()).await?;
         }
+        Ok(())
+    }
+
+    async fn evict_if_full(&self) -> Result<(), Error> {
         if let Some(space) = self.space().await {
             let counted = self.without_stopped_uploads(space).await?;
             if counted.fullness() >= Fullness::NoCaches {
                 self.evict_derived(counted).await?;
             }
         }
-        Ok(findings)
+        Ok(())
     }
 
     async fn tidy_run(&self, name: UploadId, folder: &Folder) -> Result<(), Error> {
@@ -127,4 +164,8 @@ impl Catalog {
         Ok(self.manifests_in(name).await?.is_empty()
             && self.change([folder.unchanged()], folder.doom(name)).await?)
     }
+}
+
+async fn attempt<T>(what: &str, task: impl Future<Output = Result<T, Error>>) -> Option<T> {
+    task.await.inspect_err(|error| tracing::warn!(%error, "the cleaner cannot {what} now")).ok()
 }

@@ -30,7 +30,7 @@ impl Catalog {
                 "a recording must be on {COPIES_MIN} machines, and the store assures only {copies}"
             ))),
             None => Err(Error::NotDurable(
-                "nobody has lately confirmed that the store keeps enough copies (for a store of \
+                "nothing has recently confirmed that the store keeps enough copies (for a store of \
                  your own, set `store.durability = \"vouched\"`)"
                     .into(),
             )),

@@ -19,7 +19,7 @@ pub enum Error {
     #[error("upload {upload} is of recording {expected}, but this is the manifest of {actual}")]
     OtherRecording { upload: UploadId, expected: RecordingId, actual: RecordingId },
     #[error(
-        "this manifest does not continue {newest}, the length at which upload {upload} is saved"
+        "this manifest does not continue {newest}, the latest saved snapshot of upload {upload}"
     )]
     NoContinuation { upload: UploadId, newest: RecordingId },
     #[error("upload {upload} is saved already, and its manifest does not name chunk {chunk}")]
@@ -33,18 +33,18 @@ pub enum Error {
     Damaged { recording: RecordingId, object: ChunkHash },
     #[error(
         "the store has lost or damaged {}, which is an earlier chunk of this run. All else is kept \
-         under the run's name; upload a copy that has the chunk under that name to mend it",
+         under the run's name; upload a copy that has the chunk under that name to repair it",
         upload.chunk(*chunk)
     )]
     DamagedRun { upload: UploadId, chunk: ChunkHash },
     #[error("this belongs to {0}; only that user or an administrator may change it")]
     NotOwner(String),
-    #[error("you have no claim on recording {0}")]
+    #[error("you have no upload of recording {0}")]
     NoClaim(RecordingId),
-    #[error("{recording} is in several of your claims; name one of them: {}", names.join(", "))]
+    #[error("{recording} is in several of your uploads; name one of them: {}", names.join(", "))]
     Ambiguous { recording: RecordingId, names: Vec<String> },
     #[error(
-        "{recording} is an earlier length of your run {name}, and other claims can have it too; \
+        "{recording} is an earlier snapshot of your run {name}, and other uploads can have it too; \
          if you mean that whole run, name it"
     )]
     SharedLength { recording: RecordingId, name: String },
@@ -54,7 +54,7 @@ pub enum Error {
     Checking { left: usize, total: usize },
     #[error("recording {recording} is in use by query {query}; wait for it to end, or cancel it")]
     InUse { recording: RecordingId, query: String },
-    #[error("{0} is held; release it first")]
+    #[error("{0} is held against deletion; release it first")]
     Held(String),
     /// By a check of the caller's, which gives the reason.
     #[error("{0}")]

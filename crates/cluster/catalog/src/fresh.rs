@@ -17,10 +17,13 @@ use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::layout::count_in;
 use crate::state::{Folder, absent, asked_key, fresh_key, length_key, present, recording_in};
-use crate::{ATTEMPTS_MAX, Catalog, Error, Length, UploadId};
+use crate::{ATTEMPTS_MAX, Catalog, Error, Length, Role, UploadId};
 
 /// About two minutes of them, in which whoever was shown an ID can ask about it.
 pub const FRESH_LENGTHS_MAX: usize = 32;
+/// So many [frequent](Role::Frequent) lengths count as one. The keys of those have this value.
+const FREQUENT_PER_FRESH: usize = 3;
+const FREQUENT: &str = "frequent";
 /// A dashboard may ask about every one, and each may have 40 MiB of its own.
 pub(crate) const ASKED_LENGTHS_MAX: usize = 512;
 /// Even a hold must not let readers fill a run's quota of lengths, and so stop its saves.
@@ -177,12 +180,20 @@ impl Catalog {
 
 fn all_but_newest(mut keys: Vec<KeyValue>, spared: usize) -> Vec<KeyValue> {
     keys.sort_by_key(KeyValue::mod_revision);
-    keys.truncate(keys.len().saturating_sub(spared));
+    let mut room = spared * FREQUENT_PER_FRESH;
+    let weight =
+        |key: &KeyValue| if key.value() == FREQUENT.as_bytes() { 1 } else { FREQUENT_PER_FRESH };
+    while room > 0
+        && let Some(newest) = keys.pop()
+    {
+        room = room.saturating_sub(weight(&newest));
+    }
     keys
 }
 
-pub(crate) fn enter_as_fresh(folder: UploadId, id: RecordingId) -> TxnOp {
-    TxnOp::put(format!("{}{id}", fresh_key(folder)), "", None)
+pub(crate) fn enter_as_fresh(folder: UploadId, id: RecordingId, role: Role) -> TxnOp {
+    let value = if role == Role::Frequent { FREQUENT } else { "" };
+    TxnOp::put(format!("{}{id}", fresh_key(folder)), value, None)
 }
 
 pub(crate) fn forget_freshness(folder: UploadId, id: RecordingId) -> Vec<TxnOp> {

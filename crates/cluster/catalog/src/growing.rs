@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use contrail_etcd::{DeleteOptions, GetOptions, TxnOp};
+use contrail_etcd::{DeleteOptions, GetOptions, Txn, TxnOp};
 use contrail_recording::{ChunkSet, Lineage, Manifest, Prefix, RecordingId};
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
@@ -16,8 +16,8 @@ use tokio::task::spawn_blocking;
 use crate::expired_ids;
 use crate::layout::has_stamped_tail;
 use crate::state::{
-    Folder, Seen, Stage, asked_key, encode, fresh_key, growth_key, kept_key, length_key, present,
-    put, recording_in, unpinned,
+    Folder, OPERATIONS_AT_ONCE, Seen, Stage, asked_key, encode, fresh_key, growth_key, kept_key,
+    length_key, present, put, recording_in, unpinned,
 };
 use crate::tails::Relation;
 use crate::turns::Turn;
@@ -49,8 +49,10 @@ impl Catalog {
         let new_chunks = self.new_chunks(upload, &own.value, contents).await?;
         let is_needed = own.value.needs_for_expiry(contents.manifest.facts());
         let most = self.quota.lengths.max(LENGTHS_MAX);
-        if !is_needed && self.count_lengths(upload).await? >= most {
-            return Err(Error::BadManifest(format!("a run has at most {most} lengths")));
+        if !is_needed && self.count_lengths(&[upload]).await? >= most {
+            return Err(Error::BadManifest(format!(
+                "a run may have at most {most} saved snapshots; start a new run"
+            )));
         }
         self.check_writable(upload).await?;
         self.check_chunks(upload, &new_chunks).await?;
@@ -197,6 +199,12 @@ impl Catalog {
         let Some(prefix) = &length.prefix else {
             return self.read_in_turn(&folder.manifest(), turn).await;
         };
+        // Most reads are of a run's newest length, which needs no listing.
+        if let Some(manifest) = self.read_in_turn(&folder.growing_manifest(length), turn).await?
+            && RecordingId::of(&manifest) == length.id
+        {
+            return Ok(Some(manifest));
+        }
         if let Some(manifest) = self.remake_manifest(folder, length, prefix, turn).await? {
             return Ok(Some(manifest));
         }
@@ -274,9 +282,15 @@ impl Catalog {
         Err(Error::Contended)
     }
 
-    pub(crate) async fn count_lengths(&self, folder: UploadId) -> Result<u64, Error> {
-        let counting = GetOptions::new().with_prefix().with_count_only();
-        Ok(self.etcd.range(&growth_key(folder), counting).await?.count() as u64)
+    /// Of all these runs together.
+    pub(crate) async fn count_lengths(&self, folders: &[UploadId]) -> Result<u64, Error> {
+        let (counting, mut lengths) = (GetOptions::new().with_prefix().with_count_only(), 0);
+        for batch in folders.chunks(OPERATIONS_AT_ONCE) {
+            let gets = batch.iter().map(|&it| TxnOp::get(growth_key(it), Some(counting.clone())));
+            let response = self.etcd.txn(Txn::new().and_then(Vec::from_iter(gets))).await?;
+            lengths += response.gets().iter().map(|found| found.count() as u64).sum::<u64>();
+        }
+        Ok(lengths)
     }
 
     /// The lengths that etcd knows a continuous recorder to have saved in a folder.

@@ -29,6 +29,7 @@
 //! revocations/TOKEN.EXPIRY.TIME              a token that is revoked or signed out
 //! tips/RUN/POLICY                            how far a growing run is linked; nodes keep these
 //! flow-scopes/QUERY                          the recordings that a flow may have looked into
+//! spare-flow-scopes/QUERY                    the same again
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```
 
@@ -56,7 +57,7 @@ pub(crate) const MIGRATED: &str = "migrated";
 pub(crate) const MARKS: &str = "marks";
 pub(crate) const REVOCATIONS: &str = "revocations";
 pub(crate) const TOMBSTONE_COUNTS: &str = "tombstone-counts";
-pub(crate) const FLOW_SCOPES: &str = "flow-scopes";
+pub(crate) const FLOW_SCOPES: [&str; 2] = ["flow-scopes", "spare-flow-scopes"];
 pub(crate) const WAITING: &str = "waiting";
 const END_PREFIX: &str = "over-";
 /// It sorts before a single dash and an ID.

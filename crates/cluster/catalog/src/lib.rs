@@ -56,10 +56,13 @@ mod doubts;
 mod emptying;
 mod error;
 mod expired_ids;
+mod fence;
 mod flow_scopes;
 mod fresh;
 mod growing;
+mod heartbeats;
 mod identities;
+mod index;
 mod inspection;
 mod kept;
 mod labels;
@@ -68,6 +71,7 @@ mod lineages;
 mod listing;
 mod marks;
 mod migration;
+mod mirror;
 mod naming;
 mod newcomers;
 mod past;
@@ -111,7 +115,9 @@ pub use crate::derived::STREAM_RECORDS;
 use crate::emptying::Emptying;
 pub use crate::error::Error;
 pub use crate::fresh::FRESH_LENGTHS_MAX;
+pub use crate::heartbeats::Idleness;
 pub use crate::identities::{ACCOUNTS_PREFIX, SPELLINGS_PREFIX};
+pub use crate::index::{Claim, Index, ListPlace};
 pub use crate::kept::QUERIES_PREFIX;
 pub use crate::labels::LabelChange;
 pub use crate::newcomers::Newcomer;
@@ -151,6 +157,7 @@ pub struct Catalog {
     uploads_max: Option<u64>,
     space: Arc<SpaceTracker>,
     all_folders: Arc<SharedRead<AllFolders>>,
+    mirror: Arc<mirror::Mirror>,
     expired_ids: Arc<expired_ids::Reads>,
     chunk_names: ChunkNames,
     check_step: Duration,
@@ -162,6 +169,7 @@ pub struct Catalog {
     turns: ManifestTurns,
     emptying: Emptying,
     keys_heard: Arc<KeysHeard>,
+    heartbeats: Arc<heartbeats::Heartbeats>,
 }
 
 /// Reads up to `most` of the claims on a recording, each as a key for [`claim_of`].
@@ -214,6 +222,7 @@ impl Catalog {
             uploads_max: None,
             space,
             all_folders: Arc::new(SharedRead::new()),
+            mirror: Arc::new(mirror::Mirror::new()),
             expired_ids: Arc::new(std::array::from_fn(|_| SharedRead::new())),
             chunk_names,
             check_step,
@@ -225,6 +234,7 @@ impl Catalog {
             turns: ManifestTurns::new(),
             emptying: Emptying::default(),
             keys_heard: Arc::default(),
+            heartbeats: Arc::default(),
         }
     }
 
@@ -261,7 +271,7 @@ impl Catalog {
         Catalog { marks_kept, ..self }
     }
 
-    /// Every claim with its newest length, the oldest first.
+    /// Every claim with its newest length, the oldest first. A request uses [`Catalog::read_index`] instead.
     pub async fn list(&self) -> Result<Vec<Entry>, Error> {
         let mut folders = self.folders().await?;
         folders

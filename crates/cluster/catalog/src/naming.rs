@@ -106,7 +106,7 @@ impl Catalog {
             return Ok(false);
         }
         if !new.is_spooled && contents.manifest.prefix().is_some() {
-            for (run, folder) in self.folders().await? {
+            for (run, folder) in self.read_index(|index| index.owned_by(&new.label.owner)).await? {
                 if folder.value.entry(run).is_some_and(|claim| is_in_line(&claim))
                     && self.newest_beyond(run, &folder.value, contents).await?.is_some()
                 {
@@ -165,7 +165,7 @@ impl Label {
     }
 
     /// In milliseconds since 1970.
-    pub(crate) fn started(&self) -> u64 {
+    pub fn started(&self) -> u64 {
         self.started_unix_milliseconds.unwrap_or(self.uploaded_unix_seconds.saturating_mul(1000))
     }
 }

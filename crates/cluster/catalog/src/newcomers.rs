@@ -1,8 +1,5 @@
 //! Runs that have begun, and of which nothing is saved yet.
 
-use std::collections::HashSet;
-
-use crate::state::{Seen, Stage};
 use crate::{Catalog, Entry, Error, Label, UploadId};
 
 /// A live or piped run whose upload is open, is waiting to begin, or was abandoned.
@@ -29,31 +26,28 @@ impl Entry {
 impl Catalog {
     pub async fn newcomers(&self) -> Result<Vec<Newcomer>, Error> {
         // In this order, since a run waits until it has a folder.
-        let mut waiting = self.waiting_runs().await?;
-        let (folders, mut newcomers) = (self.folders().await?, Vec::new());
-        let live = folders.iter().filter(|(_, it)| it.value.stage != Stage::Doomed);
-        let begun = HashSet::<UploadId>::from_iter(live.map(|(name, _)| *name));
-        waiting.retain(|run| !begun.contains(&run.value.id));
-        let open = folders.iter().filter(|(_, it)| it.value.stage.is_open() && it.value.is_spooled);
-        let open = open.map(|(name, it)| (*name, &it.value.label, it.value.over_by, false));
-        let waiting = waiting.iter().map(|Seen { value: run, .. }| {
-            (run.id, &run.label, run.over_by, run.stands_for_others)
-        });
-        for (upload, label, over_by, stands_for_others) in open.chain(waiting) {
-            let own = folders.iter().filter(|(_, other)| other.value.label.owner == label.owner);
-            let twins = own.filter(|(_, other)| other.value.label.started() == label.started());
-            let mut saved = twins.filter_map(|(name, other)| other.value.entry(*name));
-            if saved.any(|other| other.is_run_of(label)) {
-                continue;
-            }
-            newcomers.push(Newcomer {
+        let waiting = self.waiting_runs().await?;
+        self.read_index(|index| {
+            let open = index.open().filter(|(_, folder)| folder.is_spooled);
+            let open = open.map(|(name, folder)| (name, &folder.label, folder.over_by, false));
+            let waiting = waiting.iter().map(|run| &run.value);
+            let waiting = waiting.filter(|run| index.folder(run.id).is_none());
+            let waiting =
+                waiting.map(|run| (run.id, &run.label, run.over_by, run.stands_for_others));
+            let is_saved = |label: &Label| {
+                let twins = index.started_from(label.started());
+                let mut twins = twins.take_while(|it| it.label.started() == label.started());
+                twins.any(|twin| twin.entry().is_run_of(label))
+            };
+            let unsaved = open.chain(waiting).filter(|(_, label, ..)| !is_saved(label));
+            Vec::from_iter(unsaved.map(|(upload, label, over_by, stands_for_others)| Newcomer {
                 upload,
                 label: label.clone(),
                 started_unix_milliseconds: label.started(),
                 over_by,
                 stands_for_others,
-            });
-        }
-        Ok(newcomers)
+            }))
+        })
+        .await
     }
 }

@@ -7,9 +7,9 @@
 use contrail_etcd::{Compare, CompareOp, TxnOp};
 use contrail_settings::Limits;
 
-use crate::state::{Folder, ListedFolder, Stage, additions_key, encode};
+use crate::state::{Folder, ListedFolder, additions_key, encode};
 use crate::uploading::Contents;
-use crate::{Catalog, Error, Label, UploadId, User};
+use crate::{Catalog, Error, Index, Label, UploadId, User};
 
 const LABEL_BYTES_PER_RECORDING: usize = 1 << 10;
 /// With the longest name, labels and readers.
@@ -38,8 +38,10 @@ impl Quota {
 
 /// The catalog as a user's limits see it.
 pub(crate) struct Holdings {
-    /// Of all users, but none that is doomed.
-    pub(crate) folders: Vec<ListedFolder>,
+    /// None that is doomed.
+    pub(crate) own: Vec<ListedFolder>,
+    /// The [`weight`] of all users' folders.
+    of_all: u64,
     /// How many the user had made before the folders were read.
     additions: i64,
 }
@@ -117,17 +119,15 @@ impl Catalog {
     pub(crate) async fn holdings(&self, user: &User) -> Result<Holdings, Error> {
         let counter = self.etcd.get(&additions_key(&user.name)).await?;
         let additions = counter.map_or(0, |counter| counter.version());
-        Ok(Holdings { additions, folders: self.live_folders().await? })
+        let read = |index: &Index| Holdings {
+            own: index.owned_by(&user.name),
+            of_all: index.weight(),
+            additions,
+        };
+        self.read_index(read).await
     }
 
-    /// Those that are not doomed.
-    async fn live_folders(&self) -> Result<Vec<ListedFolder>, Error> {
-        let mut folders = self.folders().await?;
-        folders.retain(|(_, folder)| folder.value.stage != Stage::Doomed);
-        Ok(folders)
-    }
-
-    /// Counting them all reads the whole catalog, so a run does that only at every so many of its
+    /// Counting them all has etcd go through all their keys, so a run does that only at every so many of its
     /// lengths. All of a user's runs together can thereby reach twice the quota.
     async fn check_room_for_length(
         &self,
@@ -135,19 +135,16 @@ impl Catalog {
         upload: UploadId,
         folder: &Folder,
     ) -> Result<(), Error> {
-        let of_this_run = self.count_lengths(upload).await?;
+        let of_this_run = self.count_lengths(&[upload]).await?;
         if of_this_run < folder.lengths_allowed {
             return Ok(());
         }
-        let mut lengths = 0;
-        for (name, folder) in self.live_folders().await? {
-            if folder.value.has_grown && folder.value.label.owner == user.name {
-                lengths += self.count_lengths(name).await?;
-            }
-        }
+        let own = self.read_index(|index| index.owned_by(&user.name)).await?;
+        let runs = own.iter().filter(|(_, folder)| folder.value.has_grown);
+        let lengths = self.count_lengths(&Vec::from_iter(runs.map(|(name, _)| *name))).await?;
         if lengths >= self.quota.lengths {
             return Err(Error::OverQuota(format!(
-                "the continuous runs of {} have {lengths} lengths, and `lengths_per_user` is {}",
+                "the continuous runs of {} have {lengths} saved snapshots, and `lengths_per_user` is {}",
                 user.name, self.quota.lengths
             )));
         }
@@ -175,12 +172,8 @@ impl Catalog {
         if user.administrator {
             return Ok(Room::default());
         }
-        let (mut held, mut of_all) = (0, 0);
-        for (_, folder) in &holdings.folders {
-            let weight = weight(&folder.value.label);
-            held += if folder.value.label.owner == user.name { weight } else { 0 };
-            of_all += weight;
-        }
+        let held: u64 = holdings.own.iter().map(|(_, folder)| weight(&folder.value.label)).sum();
+        let of_all = holdings.of_all;
         let stays_free = self.capacity.checked_sub(of_all + added);
         let limit = if held + added > self.quota.recordings {
             format!("`recordings_per_user` is {}", self.quota.recordings)

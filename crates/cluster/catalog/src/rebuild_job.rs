@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use contrail_etcd::{Compare, CompareOp, DeleteOptions, KeyValue, LOST_KEY, Lease, TxnOp};
 use futures::future::{BoxFuture, ready, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
 use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -27,6 +28,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A node goes by the tokens and readers that it has read for this long, so a recovery waits that out.
 const CACHES_EXPIRE_AFTER: Duration = Duration::from_secs(2);
 const FOLDERS_PER_STEP: usize = 512;
+/// A step first waits for the store's listings, and then mostly for etcd.
+const STEPS_AT_ONCE: usize = 2;
 /// How long a rebuild waits for a folder on which an otherwise sound store fails.
 const FOLDER_PATIENCE_SECONDS: u64 = 30;
 /// If more folders of one step fail, the fault is the store's, and a rebuild waits for that.
@@ -87,6 +90,13 @@ impl Job {
 
     fn recovery() -> Job {
         Job { is_recovery: true, ..Job::new() }
+    }
+
+    /// For the [fence](crate::fence).
+    pub(crate) fn endless(obstacle: &str) -> Job {
+        let mut job = Job { id: 0, ..Job::recovery() };
+        job.progress.obstacle = Some(obstacle.into());
+        job
     }
 
     /// A job that cannot be read may have been a recovery.
@@ -199,8 +209,11 @@ impl Catalog {
         }
         let interruptions = self.vacate_lost_names(&survey).await.interruptions;
         self.check_may_go_on(job, interruptions).await?;
-        for folders in survey.folders[done..].chunks(FOLDERS_PER_STEP) {
-            let findings = self.rebuild_folders(&survey, folders).await;
+        let steps = survey.folders[done..].chunks(FOLDERS_PER_STEP);
+        let steps =
+            steps.map(|some| self.rebuild_folders(&survey, some).map(move |found| (some, found)));
+        let mut steps = stream::iter(Vec::from_iter(steps)).buffered(STEPS_AT_ONCE);
+        while let Some((folders, findings)) = steps.next().await {
             findings.log();
             let Findings { restored, problems, interruptions, .. } = findings;
             self.check_may_go_on(job, interruptions).await?;

@@ -243,7 +243,8 @@ impl Catalog {
         let folder = self.folder(name).await?.filter(|folder| folder.value.stage.is_open());
         let Some(folder) = folder else { return Ok(None) };
         // Since the survey, another node may have restored the folder, and a user deleted it.
-        if self.has_tombstone(name).await? {
+        // To read it takes one request, and to ask for its size takes two.
+        if self.read(&name.tombstone()).await?.is_some() {
             return Ok(None);
         }
         let Some(entry) = self.commit(name, &folder, &contents).await? else { return Ok(None) };

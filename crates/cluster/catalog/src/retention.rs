@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::naming::{CLOCK_ERROR_MILLISECONDS_MAX, NANOSECONDS_PER_MILLISECOND};
 use crate::series::Series;
 use crate::state::{CLOCK_KEY, Folder, Seen, absent, number_after, put, unix_milliseconds};
-use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId, User};
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Idleness, UploadId, User};
 
 /// A recorder learns of a shorter retention only from the answer to a heartbeat.
 const HEARTBEAT_PERIOD_MAX: Duration = Duration::from_secs(10);
@@ -57,8 +57,32 @@ impl Catalog {
         user: &User,
         kept: Option<Duration>,
     ) -> Result<InstructionCount, Error> {
-        let folder = self.admit(upload, user).await?;
-        self.renew_if_growing(upload, &folder).await?;
+        self.note_heartbeat_with(upload, user, kept, None).await
+    }
+
+    /// The same, for a recorder that may also report its run's `idleness`. The next report makes up for one that
+    /// is lost in a race.
+    pub async fn note_heartbeat_with(
+        &self,
+        upload: UploadId,
+        user: &User,
+        kept: Option<Duration>,
+        idleness: Option<Idleness>,
+    ) -> Result<InstructionCount, Error> {
+        let folder = match self.note_in_round(upload, user, idleness).await? {
+            Some(folder) => folder,
+            None => {
+                let folder = self.admit(upload, user).await?;
+                self.renew_if_growing(upload, &folder).await?;
+                if let Some(idleness) = idleness
+                    && let Some(seen) = self.folder(upload).await?
+                    && let Some(idle) = seen.value.with_idleness(idleness)
+                {
+                    self.change([seen.unchanged()], [seen.replace(&idle)]).await?;
+                }
+                folder
+            }
+        };
         let kept = kept.filter(|_| !folder.label.is_held);
         Ok(kept.map(|kept| folder.past.ages.old_before(kept)).unwrap_or_default())
     }
@@ -77,28 +101,6 @@ impl Catalog {
             if !matches!(stored, Ok(Ok(()))) {
                 tracing::debug!(%upload, "only etcd knows of a heartbeat");
             }
-        }
-        Ok(())
-    }
-
-    /// Notes that up to `time` the run had no event beyond its first `instructions`. The caller has checked
-    /// whose upload it is. The next report makes up for one that is lost in a race.
-    pub async fn note_idleness(
-        &self,
-        upload: UploadId,
-        instructions: InstructionCount,
-        time: u64,
-    ) -> Result<(), Error> {
-        // An etcd that has gone back may lack the length that the recorder has sent.
-        if let Some(folder) = self.folder(upload).await?
-            && folder.value.newest.as_ref().is_some_and(|it| it.facts.instructions >= instructions)
-        {
-            // Nobody knows that a run will be idle.
-            let now = unix_milliseconds();
-            let is_ahead = time / NANOSECONDS_PER_MILLISECOND > now + CLOCK_ERROR_MILLISECONDS_MAX;
-            let time = if is_ahead { now * NANOSECONDS_PER_MILLISECOND } else { time };
-            let idle = Folder { idle_at: Some(time), ..folder.value.clone() };
-            self.change([folder.unchanged()], [folder.replace(&idle)]).await?;
         }
         Ok(())
     }
@@ -202,5 +204,17 @@ impl Catalog {
             }
         }
         Err(Error::Contended)
+    }
+}
+
+impl Folder {
+    /// `None` if it lacks the length that the recorder has sent, as an etcd that has gone back may.
+    pub(crate) fn with_idleness(&self, (instructions, time): Idleness) -> Option<Folder> {
+        self.newest.as_ref().filter(|newest| newest.facts.instructions >= instructions)?;
+        // Nobody knows that a run will be idle.
+        let now = unix_milliseconds();
+        let is_ahead = time / NANOSECONDS_PER_MILLISECOND > now + CLOCK_ERROR_MILLISECONDS_MAX;
+        let time = if is_ahead { now * NANOSECONDS_PER_MILLISECOND } else { time };
+        Some(Folder { idle_at: Some(time), ..self.clone() })
     }
 }

@@ -58,11 +58,11 @@ pub(crate) const REVOCATIONS: &str = "/contrail/catalog/revocations/";
 /// `REVOCATION`: nothing, until the store has it. These lie outside the catalog, so that backups have them.
 pub(crate) const PENDING_REVOCATIONS: &str = "/contrail/pending-revocations/";
 /// The latest [rebuild](crate::rebuild_job).
-pub(crate) const REBUILD_KEY: &str = "/contrail/catalog/rebuild";
+pub(crate) const REBUILD_KEY: &str = "/contrail/catalog/rebuild-job";
 /// `UPLOAD`: what that rebuild found in the step which began with this folder.
 pub(crate) const REBUILD_STEPS: &str = "/contrail/catalog/rebuild-steps/";
 /// Is under the lease of the node that works on the rebuild.
-pub(crate) const REBUILDER_KEY: &str = "/contrail/catalog/rebuilder";
+pub(crate) const REBUILDER_KEY: &str = "/contrail/catalog/rebuild-holder";
 pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
 pub(crate) const CLOCK_KEY: &str = "/contrail/catalog/clock";
 pub(crate) const EVICTOR_KEY: &str = "/contrail/catalog/evictor";
@@ -344,7 +344,7 @@ impl Catalog {
         self.etcd.get(&folder_key(name)).await?.as_ref().map(Seen::decode).transpose()
     }
 
-    /// The whole catalog, which may have many megabytes. So a node's callers share their reads.
+    /// The whole catalog, which may have many megabytes. It is for work that looks at every folder anyway.
     pub(crate) async fn folders(&self) -> Result<Vec<ListedFolder>, Error> {
         let etcd = self.etcd.clone();
         let read = async move {
@@ -393,6 +393,7 @@ impl Catalog {
         conditions: impl Into<Vec<Compare>>,
         changes: impl Into<Vec<TxnOp>>,
     ) -> Result<bool, Error> {
+        let changes = crate::mirror::with_head(changes.into());
         Ok(self.etcd.txn(Txn::new().when(conditions).and_then(changes)).await?.succeeded())
     }
 }
@@ -515,7 +516,14 @@ impl Folder {
 impl Entry {
     /// The name less the suffix that it got if it was taken.
     pub fn requested_name(&self) -> &str {
-        self.label.name.strip_suffix(&self.folder.name_suffix()).unwrap_or(&self.label.name)
+        self.label.requested_name(self.folder)
+    }
+}
+
+impl Label {
+    pub(crate) fn requested_name(&self, folder: UploadId) -> &str {
+        let stem = self.name.contains('~').then(|| self.name.strip_suffix(&folder.name_suffix()));
+        stem.flatten().unwrap_or(&self.name)
     }
 }
 
@@ -630,6 +638,9 @@ pub(crate) fn unix_seconds() -> u64 {
 }
 
 impl UploadId {
+    pub(crate) const MIN: UploadId = UploadId(0);
+    pub(crate) const MAX: UploadId = UploadId(u128::MAX);
+
     pub(crate) fn random() -> UploadId {
         UploadId(rand::random())
     }

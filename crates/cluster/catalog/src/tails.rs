@@ -90,7 +90,10 @@ impl Catalog {
             },
             None => None,
         };
-        self.store.put(&upload.tails_notice(), Bytes::new().into()).await?;
+        // A newest length with a tail has left the notice already.
+        if !folder.newest.iter().flat_map(|newest| &newest.prefix).any(Prefix::has_tail) {
+            self.store.put(&upload.tails_notice(), Bytes::new().into()).await?;
+        }
         self.store
             .put(&upload.tail_prefix(contents.id), encode(&KeptTail { prefix, base }).into())
             .await?;

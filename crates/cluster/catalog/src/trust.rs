@@ -200,6 +200,11 @@ impl Catalog {
         matches!(self.trust.recent_standing(), Some(Standing::Rebuilding(_)))
     }
 
+    /// Whether most members of etcd may have restarted, and so may have older disks. It asks nobody.
+    pub fn may_have_restarted_since(&self, moment: Instant) -> bool {
+        self.trust.continuity.get().is_none_or(|continuity| continuity.was_broken_since(moment))
+    }
+
     /// The latest in which a look found no rebuild. If it changes, what was read meanwhile may lack anything.
     pub fn believed_era(&self) -> Era {
         self.trust.believed_era.lock().unwrap().0

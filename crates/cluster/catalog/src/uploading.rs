@@ -43,6 +43,14 @@ pub enum Role {
     Last,
     /// It is not acknowledged, and is soon dropped. The recorder keeps its chunks meanwhile.
     Fresh,
+    /// The same, from a recorder that sends three times as many.
+    Frequent,
+}
+
+impl Role {
+    pub fn is_fresh(self) -> bool {
+        matches!(self, Role::Fresh | Role::Frequent)
+    }
 }
 
 /// A manifest that has been checked, and its chunks.
@@ -157,8 +165,7 @@ impl Catalog {
     ) -> Result<Option<(UploadId, Label)>, Error> {
         let (recording, label) = (new.recording, &new.label);
         let holdings = self.holdings(user).await?;
-        let mut own = holdings.folders.clone();
-        own.retain(|(_, folder)| folder.value.label.owner == user.name);
+        let own = &holdings.own;
         let open = Vec::from_iter(own.iter().filter(|(_, folder)| folder.value.stage.is_open()));
         let resumes = |folder: &Folder| {
             recording.is_some()
@@ -179,7 +186,7 @@ impl Catalog {
             };
         }
         let room = self.check_weight(user, &holdings, weight(label))?;
-        self.check_room_for_tombstone(user, &own).await?;
+        self.check_room_for_tombstone(user, own).await?;
         Ok(self.register(upload, new, room).await?.then(|| (upload, label.clone())))
     }
 
@@ -692,7 +699,7 @@ impl Catalog {
         saved.lasting = None;
         if contents.is_fresh_in(&own.value) {
             saved.lasting = own.value.lasting.clone().or(own.value.newest.clone());
-            changes.push(enter_as_fresh(upload, length.id));
+            changes.push(enter_as_fresh(upload, length.id, contents.role));
         }
         saved.newest = Some(length);
         let own = self.with_latest_ages(upload, own).await?;
@@ -780,7 +787,7 @@ impl Contents {
     /// The first length of a run, or of a generation, is never fresh. So a claim always has one that lasts.
     pub(crate) fn is_fresh_in(&self, folder: &Folder) -> bool {
         let begins_alike = |newest: &Length| newest.facts.start == self.manifest.facts().start;
-        self.role == Role::Fresh
+        self.role.is_fresh()
             && self.has_stamped_tail()
             && folder.can_grow()
             && folder.newest.as_ref().is_some_and(begins_alike)

@@ -103,8 +103,13 @@ impl Pools {
 }
 
 fn pool(settings: &ClientSettings, ping_timeout: Duration) -> Result<reqwest::Client, Error> {
-    let mut bearer = HeaderValue::try_from(format!("Bearer {}", settings.token.reveal()))
-        .map_err(|_| Error::Settings("the token holds a character that no token has".into()))?;
+    let mut bearer =
+        HeaderValue::try_from(format!("Bearer {}", settings.token.reveal())).map_err(|_| {
+            Error::Settings(
+                "the token contains an invalid character; check that it was copied correctly"
+                    .into(),
+            )
+        })?;
     bearer.set_sensitive(true);
     let unusable = |error| Error::Settings(describe(error));
     reqwest::Client::builder()

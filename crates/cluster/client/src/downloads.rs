@@ -96,7 +96,8 @@ impl Downloads {
         loop {
             let mut next = pin!(async {
                 let piece = timeout(SILENCE_MAX, response.chunk()).await;
-                let piece = piece.map_err(|_| Error::Unreachable("the node fell silent".into()))?;
+                let piece =
+                    piece.map_err(|_| Error::Unreachable("the node stopped responding".into()))?;
                 piece.map_err(|error| Error::Unreachable(describe(error)))
             });
             let piece = loop {

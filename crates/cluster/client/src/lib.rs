@@ -13,6 +13,7 @@ mod queries;
 mod recordings;
 mod results;
 mod tokens;
+mod watches;
 
 use contrail_api::{ApiError, ErrorCode};
 pub use failover::{Client, Node};

@@ -2,8 +2,9 @@
 
 use contrail_api::{
     Across, ClusterView, EventPage, EventSearch, Explanation, ExplanationRequest, FlowRequest,
-    FlowSummary, Follower, FollowerList, Graph, GraphList, IDEMPOTENCY_KEY, NewQuery, QueryFilter,
-    QueryPage, QueryStatus, RangeList, RangesRequest, SinkRange, Spec,
+    FlowSummary, Follower, FollowerList, Graph, GraphList, IDEMPOTENCY_KEY, LeakPage, LeakQuestion,
+    LeaksRequest, NewQuery, QueryFilter, QueryPage, QueryStatus, RangeList, RangesRequest,
+    SinkRange, SourcePattern, Spec,
 };
 use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
@@ -39,8 +40,13 @@ impl Client {
         key: &str,
         cold: bool,
     ) -> Result<QueryStatus, Error> {
-        let body =
-            NewQuery { recording: recording.into(), query: Spec::new(query), cold, across: None };
+        let body = NewQuery {
+            recording: recording.into(),
+            query: Spec::new(query),
+            cold,
+            across: None,
+            matching: None,
+        };
         self.post(&body, key).await
     }
 
@@ -53,7 +59,31 @@ impl Client {
         cold: bool,
     ) -> Result<QueryStatus, Error> {
         let (recording, query) = (recording.into(), Spec::new(query));
-        self.post(&NewQuery { recording, query, cold, across: Some(across) }, &fresh_key()).await
+        let body = NewQuery { recording, query, cold, across: Some(across), matching: None };
+        self.post(&body, &fresh_key()).await
+    }
+
+    /// For a query whose sources the node narrows to the matches of a pattern.
+    pub async fn submit_matching(
+        &self,
+        recording: &str,
+        query: &Query,
+        pattern: SourcePattern,
+        cold: bool,
+    ) -> Result<QueryStatus, Error> {
+        let (recording, query) = (recording.into(), Spec::new(query));
+        let body = NewQuery { recording, query, cold, across: None, matching: Some(pattern) };
+        self.post(&body, &fresh_key()).await
+    }
+
+    pub async fn leaks(
+        &self,
+        id: &str,
+        question: &LeakQuestion,
+        request: LeaksRequest,
+    ) -> Result<LeakPage, Error> {
+        let path = query_path(id, "/leaks");
+        self.json(|node| node.bulk(Method::POST, &path).query(&request).json(question)).await
     }
 
     /// With its parts. It waits for the query to end, through any failover.
@@ -152,10 +182,13 @@ impl Client {
     }
 }
 
-/// A mistyped ID must not lead to another route, so what no ID holds is replaced.
 pub(crate) fn query_path(id: &str, action: &str) -> String {
-    let id = id.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
-    format!("/v1/queries/{id}{action}")
+    format!("/v1/queries/{}{action}", in_path(id))
+}
+
+/// A mistyped ID must not lead to another route, so what no ID holds is replaced.
+pub(crate) fn in_path(id: &str) -> String {
+    id.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")
 }
 
 pub(crate) fn fresh_key() -> String {

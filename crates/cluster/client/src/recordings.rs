@@ -223,7 +223,7 @@ impl Client {
     /// The runs that have begun, and have saved nothing.
     pub async fn newcomers(&self) -> Result<Vec<Newcomer>, Error> {
         let list: RecordingList =
-            self.json(|node| node.request(Method::GET, "/v1/recordings")).await?;
+            self.json(|node| node.request(Method::GET, "/v1/recordings?limit=1")).await?;
         Ok(list.newcomers)
     }
 
@@ -253,11 +253,9 @@ impl Client {
         build: impl Fn(&Node) -> RequestBuilder,
         read: impl Fn(Response) -> F,
     ) -> Result<(SavedRecording, Result<T, Error>), Error> {
-        let (path, mut choice) = (format!("/v1/recordings/{id}/claim"), choice.clone());
-        let mut attempts = 0;
+        let (mut choice, mut attempts) = (choice.clone(), 0);
         loop {
-            let claim: SavedRecording =
-                self.json(|node| node.request(Method::GET, &path).query(&choice)).await?;
+            let claim = self.claim(id, &choice).await?;
             choice = ClaimChoice { claim: Some(claim.claim.clone()), name: None, ..choice };
             let version = choice.version.unwrap_or(claim.version);
             let exact = ClaimPrecondition { claim: claim.claim.clone(), version };
@@ -282,6 +280,16 @@ impl Client {
                 return Err(ApiError::new(ErrorCode::ClaimChanged, reason).into());
             }
         }
+    }
+
+    /// The claim that a change with this `choice` would be about.
+    pub async fn claim(
+        &self,
+        id: RecordingId,
+        choice: &ClaimChoice,
+    ) -> Result<SavedRecording, Error> {
+        let path = format!("/v1/recordings/{id}/claim");
+        self.json(|node| node.request(Method::GET, &path).query(choice)).await
     }
 
     pub async fn recording(&self, id: RecordingId) -> Result<SavedRecording, Error> {
@@ -504,7 +512,13 @@ impl WholeObjects for Remote {
     async fn write_part(&self, path: &Path, bytes: Bytes, part: Part) -> object_store::Result<()> {
         let last = (part.kind == PartKind::Last).then_some(true);
         let fresh = (part.kind == PartKind::Interim).then_some(true);
-        self.send(path, bytes, ManifestOptions { last, fresh }).await
+        let frequent = fresh.filter(|_| match &self.role {
+            Role::Uploading { saved, .. } => {
+                saved.lock().expect("no holder panics").as_ref().is_some_and(|it| it.is_asked_about)
+            }
+            Role::Reading(_) => false,
+        });
+        self.send(path, bytes, ManifestOptions { last, fresh, frequent }).await
     }
 }
 

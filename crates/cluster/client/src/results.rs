@@ -196,7 +196,7 @@ impl Results {
                         self.failing_since.is_some() && began.elapsed() < PING_TIMEOUT;
                     Err(Error::Unreachable(describe(error)))
                 }
-                Err(_) => Err(Error::Unreachable("the node fell silent".into())),
+                Err(_) => Err(Error::Unreachable("the node stopped responding".into())),
             }
         };
         self.client.unless_overtaken(*node, &mut self.watch, chunk).await

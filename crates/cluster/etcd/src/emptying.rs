@@ -15,7 +15,7 @@ const SPARED: [&str; 13] = [
     MEMBERS_PREFIX,
     "/contrail/recent-members/",
     "/contrail/unfit/",
-    "/contrail/catalog/rebuilder",
+    "/contrail/catalog/rebuild-holder",
     // Members that go on differing must not have etcd emptied without a pause.
     "/contrail/inspections/",
     // These are on their way to the store.

@@ -98,6 +98,11 @@ impl Members {
         self.clients[member].clone()
     }
 
+    /// The member at which calls begin.
+    pub(crate) fn preferred(&self) -> usize {
+        self.preferred.load(Relaxed)
+    }
+
     /// Makes later calls begin at `member`.
     pub(crate) fn prefer(&self, member: usize) {
         self.preferred.store(member, Relaxed);

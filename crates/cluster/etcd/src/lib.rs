@@ -26,6 +26,7 @@ mod failover;
 mod lease;
 mod request;
 mod response;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,13 +36,16 @@ pub use continuity::Continuity;
 use damage::{DamageLog, Reply};
 pub use emptying::empty;
 pub use era::{ERA_KEY, Era};
-use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use etcd_client::{
+    Certificate, Client, ConnectOptions, Identity, LeaseTimeToLiveOptions, TlsOptions,
+};
 pub use etcd_client::{CompareOp, DeleteOptions, GetOptions, PutOptions, SortOrder, SortTarget};
 pub use failover::HEDGE_AFTER;
 use failover::Members;
 pub use lease::Lease;
 pub use request::{Compare, Txn, TxnOp};
 pub use response::{GetResponse, KeyValue, TxnResponse, reads};
+pub use watch::{Change, Watch};
 
 /// Each node has one key under this, held by a lease.
 pub const MEMBERS_PREFIX: &str = "/contrail/members/";
@@ -49,6 +53,8 @@ pub const MEMBERS_PREFIX: &str = "/contrail/members/";
 pub const DISPOSABLE_KEY: &str = "/contrail/disposable";
 /// Asks the supervisors of a bundled etcd for wholly new members. Its value is the reason.
 pub const DISCARD_KEY: &str = "/contrail/discard";
+/// Says that the supervisors will restore a backup of each member's own disk, so no member's copy matters.
+pub const DISKS_SAVED_KEY: &str = "/contrail/launcher/disks-saved";
 /// The keys of a backup are restored below this, in place of `/contrail/`.
 pub const IMPORTED_PREFIX: &str = "/contrail/imported/";
 /// Is written after all keys of a backup. A node deletes it once the store and etcd have their contents.
@@ -183,6 +189,15 @@ impl Etcd {
         prefix: &str,
         keys_per_page_max: i64,
     ) -> Result<Vec<KeyValue>, Error> {
+        Ok(self.list_with_revision(prefix, keys_per_page_max).await?.0)
+    }
+
+    /// The same, with that revision.
+    pub async fn list_with_revision(
+        &self,
+        prefix: &str,
+        keys_per_page_max: i64,
+    ) -> Result<(Vec<KeyValue>, i64), Error> {
         let end = format!("{}0", prefix.strip_suffix('/').expect("the prefix ends with a slash"));
         let first =
             GetOptions::new().with_range(&*end).with_limit(FIRST_PAGE_KEYS.min(keys_per_page_max));
@@ -210,7 +225,7 @@ impl Etcd {
                 found.extend(page);
             }
         }
-        Ok(found)
+        Ok((found, revision))
     }
 
     pub async fn range(&self, key: &str, options: GetOptions) -> Result<GetResponse, Error> {
@@ -256,6 +271,16 @@ impl Etcd {
         // Opening a keep-alive stream renews once, and waits for the answer.
         let renew = |mut client: Client| async move { client.lease_keep_alive(lease.0).await };
         self.members.call(renew).await.map(drop)
+    }
+
+    /// The keys that will end with the lease.
+    pub async fn keys_under(&self, lease: LeaseId) -> Result<Vec<Vec<u8>>, Error> {
+        let ask = |mut client: Client| async move {
+            client
+                .lease_time_to_live(lease.0, Some(LeaseTimeToLiveOptions::new().with_keys()))
+                .await
+        };
+        Ok(self.members.call(ask).await?.1.keys().to_vec())
     }
 
     pub async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {

@@ -25,7 +25,8 @@ pub struct Compare {
 #[derive(Clone, Debug)]
 enum Operation {
     Get(Vec<u8>, GetOptions),
-    Change(etcd_client::TxnOp),
+    /// With the keys that it may put.
+    Change(etcd_client::TxnOp, Vec<Vec<u8>>),
 }
 
 impl Txn {
@@ -47,7 +48,7 @@ impl Txn {
 
     /// If its conditions held.
     pub(crate) fn would_write(&self) -> bool {
-        self.success.iter().any(|operation| matches!(operation.0, Operation::Change(_)))
+        self.success.iter().any(|operation| matches!(operation.0, Operation::Change(..)))
     }
 
     /// Only the `get`s of one branch.
@@ -67,7 +68,7 @@ impl Txn {
     pub(crate) fn into_wire(self) -> etcd_client::Txn {
         let operation = |TxnOp(operation)| match operation {
             Operation::Get(key, options) => etcd_client::TxnOp::get(key, Some(options)),
-            Operation::Change(change) => change,
+            Operation::Change(change, _) => change,
         };
         let parts = |Compare { parts, era_parts }| parts.into_iter().chain(era_parts);
         etcd_client::Txn::new()
@@ -89,16 +90,30 @@ impl TxnOp {
     ) -> TxnOp {
         let key = key.into();
         let stored = checksum::append(&key, value.into());
-        TxnOp(Operation::Change(etcd_client::TxnOp::put(key, stored, options)))
+        TxnOp(Operation::Change(etcd_client::TxnOp::put(key.clone(), stored, options), vec![key]))
     }
 
     pub fn delete(key: impl Into<Vec<u8>>, options: Option<DeleteOptions>) -> TxnOp {
-        TxnOp(Operation::Change(etcd_client::TxnOp::delete(key, options)))
+        TxnOp(Operation::Change(etcd_client::TxnOp::delete(key, options), Vec::new()))
     }
 
     /// What a nested transaction reads is not returned.
     pub fn txn(txn: Txn) -> TxnOp {
-        TxnOp(Operation::Change(etcd_client::TxnOp::txn(txn.into_wire())))
+        let keys = txn.success.iter().chain(&txn.failure).flat_map(TxnOp::put_keys);
+        let keys = keys.cloned().collect();
+        TxnOp(Operation::Change(etcd_client::TxnOp::txn(txn.into_wire()), keys))
+    }
+
+    /// Whether it may put a key that starts with `prefix`.
+    pub fn puts_under(&self, prefix: &str) -> bool {
+        self.put_keys().iter().any(|key| key.starts_with(prefix.as_bytes()))
+    }
+
+    fn put_keys(&self) -> &[Vec<u8>] {
+        match &self.0 {
+            Operation::Get(..) => &[],
+            Operation::Change(_, keys) => keys,
+        }
     }
 }
 

@@ -98,6 +98,14 @@ impl KeyValue {
     pub fn lease(&self) -> i64 {
         self.lease
     }
+
+    pub(crate) fn in_era(entry: &etcd_client::KeyValue, era: Era) -> KeyValue {
+        KeyValue {
+            create_revision: era.revision(entry.create_revision()),
+            mod_revision: era.revision(entry.mod_revision()),
+            ..KeyValue::from(entry)
+        }
+    }
 }
 
 impl GetResponse {
@@ -172,12 +180,7 @@ impl From<&etcd_client::KeyValue> for KeyValue {
 
 impl GetResponse {
     fn new(found: &etcd_client::GetResponse, era: Era, revision: i64) -> GetResponse {
-        let in_era = |entry: &etcd_client::KeyValue| KeyValue {
-            create_revision: era.revision(entry.create_revision()),
-            mod_revision: era.revision(entry.mod_revision()),
-            ..KeyValue::from(entry)
-        };
-        let entries = found.kvs().iter().map(in_era).collect();
+        let entries = found.kvs().iter().map(|entry| KeyValue::in_era(entry, era)).collect();
         GetResponse { revision, entries, more: found.more(), count: found.count() }
     }
 }

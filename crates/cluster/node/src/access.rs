@@ -6,13 +6,13 @@
 //! query remembers the claims that held its recording. Its user keeps [what is saved](Access::SavedOnly)
 //! of it, and gains nothing by others' claims.
 
-use std::collections::{HashMap, HashSet, hash_map};
+use std::collections::{HashMap, hash_map};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, SavedRecording, Token, is_same_user};
-use contrail_catalog::{Entry, Label, Newcomer, UploadId};
+use contrail_catalog::{Claim, Entry, Label, Newcomer, UploadId};
 use contrail_engine::QueryId;
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
@@ -30,7 +30,7 @@ pub(crate) const QUERY_CLAIMS_MAX: usize = 128;
 const READERS_MAX: usize = 64;
 const READER_BYTES_MAX: usize = 200;
 /// How long a node trusts that a token may read a recording, and so how long a change can take.
-const TRUST_FOR: Duration = Duration::from_secs(2);
+pub(crate) const TRUST_FOR: Duration = Duration::from_secs(2);
 pub(crate) const REMEMBERED_MAX: u64 = 16_384;
 /// How often a node tells the catalog again that a length is in use.
 const INTEREST_PERIOD: Duration = Duration::from_secs(600);
@@ -80,7 +80,8 @@ pub(crate) struct Origin {
     pub(crate) linked_policy: Option<Policy>,
     /// The claim that let its user ask it.
     pub(crate) granted_by: Option<UploadId>,
-    /// It tells of all the recordings that its user could read, so no other user may read it.
+    /// It may tell of any recording that its user could read. So another user does not see it in lists, and
+    /// may read it only once it is done, when its routes check the right to each recording that it reached.
     pub(crate) is_across: bool,
 }
 
@@ -119,6 +120,10 @@ impl AccessControl {
     pub(crate) fn show(&self, entry: Entry) -> SavedRecording {
         let readers = self.readers_of(&entry.label).to_vec();
         saved(entry, readers)
+    }
+
+    pub(crate) fn lets_in(&self, token: &Token, label: &Label) -> bool {
+        is_among(token, &label.owner, self.readers_of(label))
     }
 
     pub(crate) fn readers_of<'a>(&'a self, label: &'a Label) -> &'a [String] {
@@ -213,8 +218,9 @@ impl Node {
             Subject::Query(id) => id,
         };
         let origin = self.queries.origin(query).await?;
-        if origin.is_hidden_from(token) {
-            let reason = "only its user may read a query that goes across services";
+        if origin.is_hidden_from(token) && self.queries.status(query).await?.answer.is_none() {
+            let reason =
+                "only its user may read a query that goes across services, unless it is done";
             return Err(ApiError::new(ErrorCode::Forbidden, reason));
         }
         let id = origin.recording;
@@ -300,7 +306,7 @@ impl Node {
             return Ok(());
         }
         let reason = format!(
-            "the length {id} has expired, and its run has later ones; ask by the run's name, which covers all that is kept"
+            "the snapshot {id} has expired, and its run has later ones; ask by the run's name, which covers all that is kept"
         );
         Err(ApiError::new(ErrorCode::LengthExpired, reason))
     }
@@ -372,30 +378,10 @@ impl Node {
         })
     }
 
-    /// Each at its newest length, or at all those whose IDs begin with `digits`.
-    pub(crate) async fn claims_for(
-        &self,
-        token: &Token,
-        digits: Option<&str>,
-    ) -> Result<Vec<SavedRecording>, ApiError> {
-        let mut entries = self.storage.catalog.list().await.map_err(refusal)?;
-        if let Some(digits) = digits {
-            let lengths = self.storage.catalog.lengths_beginning(digits).await.map_err(refusal)?;
-            let claims = entries.into_iter().map(|entry| (entry.folder, entry));
-            let claims = HashMap::<UploadId, Entry>::from_iter(claims);
-            let entry = |(folder, length)| {
-                Some(Entry { length, lasting: None, ..claims.get(&folder)?.clone() })
-            };
-            entries = lengths.into_iter().filter_map(entry).collect();
-        }
-        let claims = entries.into_iter().map(|entry| self.access.show(entry));
-        Ok(claims.filter(|claim| may_read(token, claim)).collect())
-    }
-
     /// Those that the token may read once they are saved.
     pub(crate) async fn newcomers_for(&self, token: &Token) -> Result<Vec<Newcomer>, ApiError> {
         let mut newcomers = self.storage.catalog.newcomers().await.map_err(refusal)?;
-        newcomers.retain(|it| is_among(token, &it.label.owner, self.access.readers_of(&it.label)));
+        newcomers.retain(|it| self.access.lets_in(token, &it.label));
         Ok(newcomers)
     }
 
@@ -408,27 +394,38 @@ impl Node {
         if token.administrator {
             return Ok(queries.into_iter().map(|(_, status)| status).collect());
         }
-        let entries = self.storage.catalog.list().await.map_err(refusal)?;
-        let (mut granted, mut refused) = (HashSet::new(), HashSet::new());
-        for entry in entries {
-            let folder = entry.folder;
-            match may_read(token, &self.access.show(entry)) {
-                true => granted.insert(folder),
-                false => refused.insert(folder),
-            };
-        }
-        let grants_any = |claims: &[UploadId]| claims.iter().any(|claim| granted.contains(claim));
+        // A claim that has been deleted gets no verdict.
+        let verdicts_on = |claims: Vec<UploadId>| {
+            let verdicts = self.storage.catalog.read_index(move |index| {
+                let verdict =
+                    |claim: Claim| (claim.folder, self.access.lets_in(token, claim.label));
+                HashMap::<_, _>::from_iter(
+                    claims.iter().flat_map(|&it| index.claim(it)).map(verdict),
+                )
+            });
+            verdicts.map_err(refusal)
+        };
+        let named = queries.iter().flat_map(|(it, _)| it.claims.iter().chain(&it.granted_by));
+        let mut verdicts = verdicts_on(named.copied().collect()).await?;
+        let grants_any = |verdicts: &HashMap<UploadId, bool>, claims: &[UploadId]| {
+            claims.iter().any(|claim| verdicts.get(claim) == Some(&true))
+        };
         let (mut folders_by_recording, mut readable) = (HashMap::new(), Vec::new());
         for (origin, status) in queries.into_iter().filter(|(it, _)| !it.is_hidden_from(token)) {
-            if !grants_any(&origin.claims) {
+            if !grants_any(&verdicts, &origin.claims) {
                 if let hash_map::Entry::Vacant(slot) = folders_by_recording.entry(origin.recording)
                 {
                     let folders = self.storage.catalog.folders_holding(origin.recording).await;
-                    slot.insert(folders.map_err(refusal)?);
+                    let folders = slot.insert(folders.map_err(refusal)?);
+                    if folders.iter().any(|folder| !verdicts.contains_key(folder)) {
+                        verdicts.extend(verdicts_on(folders.clone()).await?);
+                    }
                 }
                 let folders = &folders_by_recording[&origin.recording];
-                let is_shared = grants_any(folders) && !self.is_deleted(&origin, folders).await?;
-                let is_withdrawn = origin.granted_by.is_some_and(|claim| refused.contains(&claim));
+                let is_shared =
+                    grants_any(&verdicts, folders) && !self.is_deleted(&origin, folders).await?;
+                let is_withdrawn =
+                    origin.granted_by.is_some_and(|claim| verdicts.get(&claim) == Some(&false));
                 if !is_shared && (is_withdrawn || !self.is_left_to(token, &origin, folders).await?)
                 {
                     continue;
@@ -440,7 +437,7 @@ impl Node {
     }
 }
 
-fn may_read(token: &Token, claim: &SavedRecording) -> bool {
+pub(crate) fn may_read(token: &Token, claim: &SavedRecording) -> bool {
     is_among(token, &claim.owner, &claim.readers)
 }
 

@@ -12,12 +12,14 @@ use contrail_engine::GraphState as Stored;
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use futures::future::{OptionFuture, try_join_all};
-use tokio::time::sleep;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
 use crate::Node;
 use crate::queries::api_error;
 use crate::service::Service;
 use crate::stored::unavailable;
+use crate::streams::Announced;
 
 /// Before each look at a link that has been asked for, in milliseconds. A short link ends within them.
 const LINK_PAUSES: [u64; 4] = [20, 40, 80, 110];
@@ -25,6 +27,8 @@ const LINK_PAUSES: [u64; 4] = [20, 40, 80, 110];
 const BUSY_PAUSE: Duration = Duration::from_secs(5);
 /// With that pause, these outlast five minutes without etcd.
 const ANNOUNCEMENTS_MAX: usize = 60;
+/// A save's reply waits no longer to learn whether the run has readers.
+const ANNOUNCEMENT_AWAITED_FOR: Duration = Duration::from_millis(250);
 /// Graphs are outdated only by an upgrade, and a look costs a request for each policy of each recording.
 const OUTDATED_GRAPHS_PERIOD: Duration = Duration::from_secs(3600);
 const OUTDATED_GRAPHS_KEY: &str = "/contrail/graphs/cleaner";
@@ -44,11 +48,21 @@ impl AwaitedLinks {
     }
 }
 
+/// Has it linked, and returns without waiting for that. True if it is a length of a run whose graph has readers.
+pub(crate) async fn link_saved(node: &Arc<Node>, token: Token, entry: &Entry) -> bool {
+    let (node, entry, (sender, has_readers)) = (node.clone(), entry.clone(), oneshot::channel());
+    tokio::spawn(async move {
+        let announced = announce_saved(&node, &entry).await;
+        _ = sender.send(announced == Some(Announced::Run { has_readers: true }));
+        if announced == Some(Announced::NoRun) {
+            link_uploaded(node, token, entry).await;
+        }
+    });
+    timeout(ANNOUNCEMENT_AWAITED_FOR, has_readers).await == Ok(Ok(true))
+}
+
 /// Under the policies that the settings name. If this fails, the first query links the recording.
-pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, entry: Entry) {
-    if is_left_to_a_follower(&node, &entry).await != Some(false) {
-        return;
-    }
+async fn link_uploaded(node: Arc<Node>, token: Token, entry: Entry) {
     let link = async {
         for &policy in &node.link_on_upload {
             link_when_there_is_room(&node, &token, entry.length.id, policy).await;
@@ -58,10 +72,10 @@ pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, entry: Entry) {
 }
 
 /// `None` if etcd keeps not saying.
-async fn is_left_to_a_follower(node: &Node, entry: &Entry) -> Option<bool> {
+async fn announce_saved(node: &Node, entry: &Entry) -> Option<Announced> {
     for _ in 0..ANNOUNCEMENTS_MAX {
         match node.streams.announce_saved(entry).await {
-            Ok(is_of_run) => return Some(is_of_run),
+            Ok(announced) => return Some(announced),
             Err(error) => tracing::info!(%error, "cannot announce a saved recording"),
         }
         sleep(BUSY_PAUSE).await;

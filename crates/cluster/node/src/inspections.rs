@@ -3,7 +3,7 @@
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use contrail_api::{ApiError, Code, Crash, ErrorCode, Variable};
+use contrail_api::{ApiError, Code, Crash, ErrorCode, Rerun, Variable};
 use contrail_engine::{
     Admission, AsJson, Failure, Findings, Inspection, InspectionError, Inspector, Site,
 };
@@ -12,6 +12,7 @@ use contrail_machine::{
 };
 use contrail_query::Policy;
 use contrail_recording::{Recording, RecordingId};
+use contrail_rerun::Changes;
 use contrail_views::VariableError;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,7 @@ pub const INSPECTORS: &[Inspector] = &[
     Inspector::of::<ReadVariable>(),
     Inspector::of::<ListDecisions>(),
     Inspector::of::<LookUpCode>(),
+    Inspector::of::<RunAgain>(),
 ];
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +44,10 @@ pub struct ListDecisions(pub Span);
 /// Finds the function, the line and its text for each of some instructions.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LookUpCode(pub Vec<Address>);
+
+/// Compares a rerun with the recording, and keeps nothing of it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RunAgain(pub(crate) Changes);
 
 /// The front's end of [`ListDecisions`].
 pub(crate) struct DecisionSites {
@@ -77,6 +83,19 @@ impl Inspection for ReadVariable {
     fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
         match contrail_views::variable(site.recording, &self.name, self.time) {
             Err(VariableError::Recording(error)) => Err(error.into()),
+            found => site.report(&AsJson(found.map_err(|error| error.to_string()))),
+        }
+    }
+}
+
+impl Inspection for RunAgain {
+    const NAME: &str = "run again";
+    /// The error says what is wrong with the changes.
+    type Finding = AsJson<Result<Rerun, String>>;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        match contrail_rerun::rerun(site.recording, &self.0, None, &mut drop) {
+            Err(contrail_rerun::Error::Recording(error)) => Err(error.into()),
             found => site.report(&AsJson(found.map_err(|error| error.to_string()))),
         }
     }

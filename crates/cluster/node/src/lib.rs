@@ -11,6 +11,7 @@ mod http;
 mod inspections;
 mod interest;
 mod ledger;
+mod lists;
 mod local_server;
 mod memory;
 mod metrics;
@@ -30,6 +31,7 @@ mod tls;
 mod tokens;
 mod user_names;
 mod watchdog;
+mod watches;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -53,7 +55,7 @@ pub use crate::graphs::describe_graph;
 use crate::health::Health;
 pub use crate::http::openapi;
 pub use crate::inspections::{FindCrash, INSPECTORS, ListDecisions, LookUpCode, ReadVariable};
-use crate::ledger::Ledger;
+use crate::ledger::{Keeper, Ledger};
 pub use crate::local_server::{LocalServer, Machine};
 use crate::memory::MemoryPlan;
 use crate::old_spools::OldSpools;
@@ -64,6 +66,7 @@ use crate::storage::Storage;
 use crate::streams::{Followers, StreamRegistry};
 use crate::tokens::Tokens;
 use crate::watchdog::Watchdog;
+use crate::watches::Watches;
 
 /// How long a leaving node tries to tell etcd. If it cannot, its leases say the same later.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -78,6 +81,7 @@ struct Node {
     etcd: Etcd,
     followers: Followers,
     health: Arc<Health>,
+    keeper: Keeper,
     ledger: Arc<Ledger>,
     limits: Limits,
     link_on_upload: Vec<contrail_query::Policy>,
@@ -91,6 +95,7 @@ struct Node {
     streams: Arc<StreamRegistry>,
     tokens: Arc<Tokens>,
     watchdog: Arc<Watchdog>,
+    watches: Watches,
 }
 
 /// Runs a node until `leave` is cancelled, and then hands its queries over.
@@ -114,7 +119,8 @@ pub async fn run(
     let (router, client_timeout) = (http::router(node.clone()), node.quotas.client_timeout);
     // Tasks of their own, since each can keep a core busy.
     let rebuilding = AbortOnDropHandle::new(tokio::spawn(node.clone().keep_rebuilding()));
-    let keeping = AbortOnDropHandle::new(tokio::spawn(node.ledger_keeper().run(roster.clone())));
+    let keeping = AbortOnDropHandle::new(tokio::spawn(node.keeper.clone().run(roster.clone())));
+    let watching = AbortOnDropHandle::new(tokio::spawn(node.clone().keep_watching()));
     let old_spools = OldSpools { node: &settings.name, data: &settings.data, etcd, ledger, audit };
     // Everything that must run for as long as the node does is here, so its panic ends the process.
     tokio::select! {
@@ -130,6 +136,7 @@ pub async fn run(
         outcome = rebuilding => outcome.context("cannot rebuild the catalog")?,
         () = node.keep_migrating() => {}
         outcome = keeping => outcome.context("cannot look after the ledger")?,
+        outcome = watching => outcome.context("cannot run the watches")?,
         () = node.tokens.keep_storing_revocations() => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
@@ -143,7 +150,7 @@ pub async fn run(
     // All that was acknowledged is stored, so a stalled store does not hold the node back.
     let storing = async {
         ledger.until_stored(ledger.flush()).await?;
-        node.ledger_keeper().merge_own_rounds().await
+        node.keeper.merge_own_rounds().await
     };
     let storing = tokio::time::timeout(LEAVE_TIMEOUT / 3, storing);
     let leaving = async {
@@ -167,11 +174,7 @@ impl Node {
         leave: &CancellationToken,
     ) -> anyhow::Result<Node> {
         let memory = MemoryPlan::of_node(settings);
-        if memory.excess() > 0 {
-            let (excess_mib, reason) =
-                (memory.excess() >> 20, "the server's full pools would pass it");
-            tracing::warn!(excess_mib, "with so little memory, {reason}");
-        }
+        warn_of_excess(&memory);
         let etcd_credentials = tls::read(settings.etcd_tls())?;
         let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&etcd_credentials)).await?;
         let storage = Storage::open(settings, etcd.clone())?;
@@ -194,11 +197,14 @@ impl Node {
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
         let quotas = Arc::new(Quotas::new(&memory, &settings.limits));
         let store = Arc::new(storage.gateways.clone());
+        let watches = Watches::new(store.clone(), &settings.access.webhooks)?;
         let ledger = Ledger::new(store.clone(), roster.me().peer.id);
         let tokens =
             Arc::new(Tokens::new(etcd.clone(), storage.catalog.clone(), ledger.clone(), settings));
         let audit = Arc::new(AuditLog::new(settings.name.clone(), store, ledger.clone()));
+        let keeper = Keeper::new(&ledger, &audit, &storage.catalog, &etcd, &tokens);
         let parts = Dependencies {
+            keeper: keeper.clone(),
             engine: engine.clone(),
             roster: roster.clone(),
             dialer: dialer.clone(),
@@ -227,6 +233,7 @@ impl Node {
             etcd,
             followers: Followers::default(),
             health,
+            keeper,
             ledger,
             limits: settings.limits.clone(),
             link_on_upload: settings.limits.link_on_upload.clone(),
@@ -239,7 +246,15 @@ impl Node {
             streams,
             tokens,
             watchdog,
+            watches,
         })
+    }
+}
+
+fn warn_of_excess(memory: &MemoryPlan) {
+    if memory.excess() > 0 {
+        let excess_mib = memory.excess() >> 20;
+        tracing::warn!(excess_mib, "with so little memory, the server's full pools would pass it");
     }
 }
 

@@ -17,7 +17,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use contrail_api::{
     ApiError, ClusterView, EpochList, ErrorCode, LoadPage, LoadedNode, NodeView, QueryFilter,
-    QueryPage, QueryStatus, SavedRecording, SinkRange, Token,
+    QueryPage, QueryStatus, RecordingFilter, RecordingList, SavedRecording, SinkRange, Token,
 };
 use contrail_engine::{Config, Engine, QueryId};
 use contrail_query::Policy;
@@ -85,6 +85,7 @@ impl LocalServer {
             fresh: None,
             saved_until: None,
             over_by: None,
+            is_asked_about: false,
             started_unix_milliseconds: None,
             id: recording.id().to_string(),
             claim: String::new(),
@@ -206,10 +207,9 @@ impl Service for LocalService {
     async fn recordings(
         &self,
         _: &Token,
-        digits: Option<&str>,
-    ) -> Result<Vec<SavedRecording>, ApiError> {
-        let fits = digits.is_none_or(|digits| self.entry.id.starts_with(digits));
-        Ok(Vec::from_iter(fits.then(|| self.entry.clone())))
+        filter: &RecordingFilter,
+    ) -> Result<RecordingList, ApiError> {
+        Ok(Vec::from_iter(filter.fits(&self.entry).then(|| self.entry.clone())).into())
     }
 
     async fn describe(&self, _: &Token, id: RecordingId) -> Result<SavedRecording, ApiError> {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use contrail_api::{ErrorCode, Follower, Progress, QueryState};
-use contrail_engine::Statistics;
+use contrail_engine::{SeriesStatistics, Statistics};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -45,6 +45,9 @@ const FAILURE_CODES: [(ErrorCode, &str); 5] = [
     (ErrorCode::OverBudget, "over_budget"),
     (ErrorCode::StoreFailed, "store_failed"),
 ];
+
+/// Sums by two labels.
+type Sums = Family<[(&'static str, String); 2], Counter<f64, AtomicU64>>;
 
 /// A registry that lives for one scrape.
 #[derive(Default)]
@@ -112,7 +115,7 @@ impl QueryMetrics {
     }
 }
 
-pub(crate) async fn render(node: &Node) -> String {
+pub(crate) async fn render(node: &Node, is_for_administrator: bool) -> String {
     let (space, etcd_bytes) =
         tokio::join!(node.storage.catalog.space(), timeout(ETCD_TIMEOUT, node.etcd.measure()));
     let mut sheet = Sheet::default();
@@ -167,7 +170,12 @@ pub(crate) async fn render(node: &Node) -> String {
     );
     sheet.health(node);
     sheet.followers(node).await;
-    sheet.engine(&node.engine.statistics());
+    sheet.watches(node);
+    let statistics = node.engine.statistics();
+    sheet.engine(&statistics);
+    if is_for_administrator {
+        sheet.series(&statistics.series);
+    }
     let mut text = String::new();
     prometheus_client::encoding::prometheus_text::encode(&mut text, &sheet.0)
         .expect("a string takes any text");
@@ -245,6 +253,14 @@ impl Sheet {
         self.gauge("followers_stopped", "Runs that are linked no further, on one node", stopped);
     }
 
+    fn watches(&mut self, node: &Node) {
+        let all = *node.watches.statistics.lock().unwrap();
+        self.gauge("watches", "That have not ended, on one node", all.watching);
+        self.gauge("watches_behind", "By over a minute, on one node", all.behind);
+        self.gauge("watch_alerts_undelivered", "Not accepted by their webhooks", all.undelivered);
+        self.0.register("contrail_watch_alerts", "Raised here", node.watches.alerts.clone());
+    }
+
     fn engine(&mut self, statistics: &Statistics) {
         let load = statistics.load;
         self.gauge("queries_served", "Jobs that may use this worker", load.jobs as u64);
@@ -271,6 +287,35 @@ impl Sheet {
         total.inc_by(statistics.tasks.values().map(|tasks| tasks.cpu.as_secs_f64()).sum());
         self.0.register("contrail_executor_cpu_seconds", "Of all executors", total);
         self.0.register("contrail_phase_cpu_seconds", "Of the engine's tasks", cpu);
+        self.fate_of_work(statistics);
+    }
+
+    fn fate_of_work(&mut self, statistics: &Statistics) {
+        let settled = Sums::default();
+        for (&(work, fate), cpu) in &statistics.settled {
+            let labels = [("work", work.into()), ("fate", fate.name().into())];
+            settled.get_or_create(&labels).inc_by(cpu.as_secs_f64());
+        }
+        self.0.register("contrail_settled_cpu_seconds", "By what became of the work", settled);
+        let scouts = ConstCounter::new(statistics.scouts_given_up.as_secs_f64());
+        self.0.register("contrail_scouts_given_up_cpu_seconds", "Before another method", scouts);
+    }
+
+    /// These name recordings, which other readers of the metrics may not know of.
+    fn series(&mut self, all: &[SeriesStatistics]) {
+        let mut of_series = |name: &str, help: &str, figure: fn(&SeriesStatistics) -> f64| {
+            let sums = Sums::default();
+            for series in all {
+                let (recording, policy) = (hex::encode(series.recording), series.policy.name());
+                let labels = [("recording", recording), ("policy", policy.into())];
+                sums.get_or_create(&labels).inc_by(figure(series));
+            }
+            self.0.register(format!("contrail_series_{name}"), help, sums);
+        };
+        of_series("cpu_seconds", "Of its replays", |it| it.cpu.as_secs_f64());
+        of_series("summaries", "Sealed", |it| it.summaries as f64);
+        of_series("instructions_logged", "In sealed epochs", |it| it.instructions_logged as f64);
+        of_series("instructions_evicted", "In evicted epochs", |it| it.instructions_evicted as f64);
     }
 
     fn counter(&mut self, name: &str, help: &str, value: u64) {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use contrail_etcd::{
-    Compare, CompareOp, DISPOSABLE_KEY, DeleteOptions, GetOptions, IMPORT_READY_KEY,
-    IMPORTED_PREFIX, KeyValue, LOST_KEY, Txn, TxnOp, reads,
+    Compare, CompareOp, DISKS_SAVED_KEY, DISPOSABLE_KEY, DeleteOptions, GetOptions,
+    IMPORT_READY_KEY, IMPORTED_PREFIX, KeyValue, LOST_KEY, Txn, TxnOp, reads,
 };
 use tokio::time::sleep;
 
@@ -44,7 +44,6 @@ impl Node {
         loop {
             sleep(POLL_INTERVAL).await;
             if self.roster.place_for_duties() == Some(0)
-                && self.storage.catalog.check_etcd().await.is_ok()
                 && let Err(error) = self.migrate_if_due().await
             {
                 tracing::warn!(%error, "cannot copy etcd's data to the store yet");
@@ -56,6 +55,12 @@ impl Node {
     async fn migrate_if_due(&self) -> Result<()> {
         let gets = [IMPORT_READY_KEY, DISPOSABLE_KEY].map(|key| TxnOp::get(key, None));
         let found = reads(&self.etcd.txn(Txn::new().and_then(gets)).await?);
+        if !found[1].is_empty() {
+            self.storage.catalog.shut_out_earlier_releases().await?;
+        }
+        if self.storage.catalog.check_etcd().await.is_err() {
+            return Ok(());
+        }
         match (found[0].first(), found[1].first()) {
             (Some(ready), _) => self.import_backup(ready).await,
             (None, None) => self.migrate().await,
@@ -74,7 +79,8 @@ impl Node {
         let unstored = self.etcd.range(UNSTORED_AUDIT_ENTRIES, count).await?.count();
         ensure!(unstored == 0, "some audit entries are still on their way to the store");
         ensure!(
-            !self.etcd.compare_members().await?.differ,
+            self.etcd.get(DISKS_SAVED_KEY).await?.is_some()
+                || !self.etcd.compare_members().await?.differ,
             "the members of etcd have different contents; replace the damaged one"
         );
         self.copy_jobs_and_tokens(Source::Cluster).await?;
@@ -89,7 +95,7 @@ impl Node {
     async fn import_backup(&self, ready: &KeyValue) -> Result<()> {
         self.storage.catalog.import_backup().await?;
         self.copy_jobs_and_tokens(Source::Backup).await?;
-        self.ledger_keeper().catch_up().await?;
+        self.keeper.catch_up().await?;
         // Another restore, or a rebuild, may have come meanwhile.
         let unchanged = Compare::mod_revision(ready.key(), CompareOp::Equal, ready.mod_revision());
         let none_later =

@@ -27,8 +27,12 @@ const MIB: u64 = 1 << 20;
 pub(crate) const CONNECTIONS: u64 = 2048;
 /// Views that are waiting for an executor. Its task has the memory that they need.
 const INSPECTIONS: u64 = 8;
+/// Each holds a core for up to some minutes.
+const RERUNS: u64 = 2;
 /// Each list copies all the claims that its user may read.
 const LISTS: u64 = 4;
+/// A small search takes one share, so that a search of many quiet runs can wait for many reads at once.
+pub(crate) const SHARES_PER_VIEW: u64 = 8;
 /// What a request is reckoned to need while it is handled, which is the size of a large query.
 const REQUEST_BYTES: u64 = MIB / 2;
 /// A piece of text, its conversion, and the connection's send buffer.
@@ -52,6 +56,7 @@ pub(crate) struct Quotas {
     pub(crate) views: FairPool,
     pub(crate) inspections: FairPool,
     pub(crate) explanations: FairPool,
+    pub(crate) reruns: FairPool,
     /// The bytes that large explanations borrow.
     pub(crate) explanation_memory: FairPool,
     /// Of recordings.
@@ -129,9 +134,10 @@ impl Quotas {
             client_timeout: Duration::from_secs(limits.client_timeout_seconds),
             connections: FairPool::with_reserve("connections", CONNECTIONS),
             requests: FairPool::with_reserve("requests", memory.requests / REQUEST_BYTES),
-            views: FairPool::new("views", VIEWS),
+            views: FairPool::new("views", VIEWS * SHARES_PER_VIEW),
             inspections: FairPool::new("views that replay", INSPECTIONS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
+            reruns: FairPool::new("reruns", RERUNS),
             explanation_memory: FairPool::new("large explanations", BORROWED_BYTES_MAX),
             lists: FairPool::new("lists", LISTS),
             bodies: FairPool::new("transfers", memory.bodies),

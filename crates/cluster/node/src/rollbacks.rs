@@ -9,7 +9,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::Node;
 use crate::http::recordings::refusal;
-use crate::ledger::Keeper;
 
 /// How long an operator's request waits for the store's word on its token.
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
@@ -29,16 +28,6 @@ pub(crate) enum EtcdCheck {
 }
 
 impl Node {
-    pub(crate) fn ledger_keeper(&self) -> Keeper {
-        Keeper {
-            ledger: self.ledger.clone(),
-            audit: self.audit.clone(),
-            catalog: self.storage.catalog.clone(),
-            etcd: self.etcd.clone(),
-            tokens: self.tokens.clone(),
-        }
-    }
-
     /// Never returns.
     pub(crate) async fn keep_rebuilding(self: Arc<Node>) {
         let last_step = || self.restore_own_keys().map_err(|error| error.to_string()).boxed();
@@ -53,7 +42,7 @@ impl Node {
             sleep(REBUILD_POLL_INTERVAL).await;
             if catalog.is_rebuilding()
                 && catalog.take_turn(TOKENS_TURN_KEY, TOKENS_TURN).await.is_ok_and(|is_due| is_due)
-                && let Err(error) = self.ledger_keeper().catch_up_on_tokens().await
+                && let Err(error) = self.keeper.catch_up_on_tokens().await
             {
                 tracing::warn!(%error, "the tokens come back later");
             }
@@ -63,7 +52,7 @@ impl Node {
     /// What nodes keep in etcd beside the catalog. The tips come first, since running queries go on at once.
     async fn restore_own_keys(&self) -> anyhow::Result<()> {
         self.streams.restore_tips().await?;
-        self.ledger_keeper().catch_up().await?;
+        self.keeper.catch_up().await?;
         Ok(self.queries.restore_ages().await?)
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use contrail_api::{
     Across, ApiError, ClusterView, EpochList, ErrorCode, LoadPage, QueryFilter, QueryPage,
-    QueryStatus, RevokedToken, SavedRecording, SinkRange, Token,
+    QueryStatus, RecordingFilter, RecordingList, RevokedToken, SavedRecording, SinkRange, Token,
 };
 use contrail_catalog::{Newcomer, UploadId};
 use contrail_engine::{Engine, QueryId};
@@ -21,6 +21,7 @@ use crate::access::{Access, RecordingRight, Subject};
 use crate::audit::AuditLog;
 use crate::health::HealthCondition;
 use crate::http::recordings::refusal;
+use crate::lists::{RunWindow, Runs};
 use crate::queries::{Division, Question, SavedAcross, busy};
 use crate::quota::{Quotas, StreamMemory};
 use crate::rollbacks::EtcdCheck;
@@ -36,6 +37,10 @@ pub(crate) trait Service: Send + Sync {
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
     /// Fails while etcd lacks anything that was acknowledged. One machine has no etcd.
     async fn check_etcd(&self, _: EtcdCheck) -> Result<(), ApiError> {
+        Ok(())
+    }
+    /// The same for queries and links, which etcd can lose unnoticed. `key` is a request's idempotency key.
+    async fn check_jobs(&self, _: &Token, _key: Option<&[u8]>) -> Result<(), ApiError> {
         Ok(())
     }
     fn is_rebuilding(&self) -> bool {
@@ -71,12 +76,16 @@ pub(crate) trait Service: Send + Sync {
     async fn cluster(&self) -> Result<ClusterView, ApiError>;
     async fn load(&self, after: Option<String>) -> Result<LoadPage, ApiError>;
 
-    /// With `digits`, these include the earlier lengths whose IDs begin so.
+    /// The claims that fit, with no newcomers.
     async fn recordings(
         &self,
         token: &Token,
-        digits: Option<&str>,
-    ) -> Result<Vec<SavedRecording>, ApiError>;
+        filter: &RecordingFilter,
+    ) -> Result<RecordingList, ApiError>;
+    async fn runs(&self, token: &Token, _: &RunWindow<'_>) -> Result<Runs, ApiError> {
+        let claims = self.recordings(token, &RecordingFilter::default()).await?.recordings;
+        Ok(Runs { claims, ..Runs::default() })
+    }
     async fn newcomers(&self, _: &Token) -> Result<Vec<Newcomer>, ApiError> {
         Ok(Vec::new())
     }
@@ -97,6 +106,8 @@ pub(crate) trait Service: Send + Sync {
     }
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError>;
     async fn has_every_claim(&self, user: &str, id: RecordingId) -> Result<bool, ApiError>;
+    /// For a caller that opens many recordings side by side.
+    async fn prefetch(&self, _: RecordingId) {}
     /// It counts against `user` until it is dropped.
     async fn open(&self, user: &str, id: RecordingId) -> Result<Recording, ApiError>;
 
@@ -228,6 +239,10 @@ impl Service for Node {
         Node::check_etcd(self, check).await
     }
 
+    async fn check_jobs(&self, token: &Token, key: Option<&[u8]>) -> Result<(), ApiError> {
+        self.unless_etcd_is_lost(self.queries.check_nothing_is_lost(&token.user, key)).await
+    }
+
     fn is_rebuilding(&self) -> bool {
         self.storage.catalog.is_rebuilding()
     }
@@ -293,9 +308,13 @@ impl Service for Node {
     async fn recordings(
         &self,
         token: &Token,
-        digits: Option<&str>,
-    ) -> Result<Vec<SavedRecording>, ApiError> {
-        self.claims_for(token, digits).await
+        filter: &RecordingFilter,
+    ) -> Result<RecordingList, ApiError> {
+        self.list_claims(token, filter).await
+    }
+
+    async fn runs(&self, token: &Token, window: &RunWindow<'_>) -> Result<Runs, ApiError> {
+        self.runs_in(token, window).await
     }
 
     async fn newcomers(&self, token: &Token) -> Result<Vec<Newcomer>, ApiError> {
@@ -321,6 +340,10 @@ impl Service for Node {
     async fn has_every_claim(&self, user: &str, id: RecordingId) -> Result<bool, ApiError> {
         let claims = self.storage.catalog.claims_on(id).await.map_err(refusal)?;
         Ok(claims.iter().all(|claim| claim.label.owner == user))
+    }
+
+    async fn prefetch(&self, id: RecordingId) {
+        self.storage.shelf.prefetch(id).await;
     }
 
     async fn open(&self, user: &str, id: RecordingId) -> Result<Recording, ApiError> {

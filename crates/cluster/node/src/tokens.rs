@@ -244,16 +244,28 @@ impl Tokens {
         user: &str,
         began_unix_milliseconds: u64,
     ) -> Result<bool, ApiError> {
-        let copy = match self.copy().filter(|copy| copy.true_at.elapsed() < TRUST_FOR) {
-            Some(copy) => copy,
-            None => self.copy_as_of(Instant::now()).await?,
-        };
+        let copy = self.trusted_copy().await?;
         let is_later =
             |entry: &Entry| entry.revoked_unix_milliseconds >= Some(began_unix_milliseconds);
         Ok(copy
             .by_id
             .get(id)
             .map_or_else(|| copy.entries_of(user).any(is_later), Entry::stops_work))
+    }
+
+    /// This token if it still works, or else that one of its user's which will work longest.
+    pub(crate) async fn valid_one(&self, id: &str, user: &str) -> Result<Option<Token>, ApiError> {
+        let (copy, works) = (self.trusted_copy().await?, |it: &&Entry| it.why_ended().is_none());
+        let lasting = |entry: &&Entry| (entry.token.expires_unix_seconds, entry.token.id.clone());
+        let other = || copy.entries_of(user).filter(works).max_by_key(lasting);
+        Ok(copy.by_id.get(id).filter(works).or_else(other).map(|entry| entry.token.clone()))
+    }
+
+    async fn trusted_copy(&self) -> Result<TableCopy, ApiError> {
+        match self.copy().filter(|copy| copy.true_at.elapsed() < TRUST_FOR) {
+            Some(copy) => Ok(copy),
+            None => self.copy_as_of(Instant::now()).await,
+        }
     }
 
     pub(crate) async fn revoke(&self, id: &str) -> Result<RevokedToken, ApiError> {

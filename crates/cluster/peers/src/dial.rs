@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use contrail_api::{EpochList, NodeLoad, Note, Progress};
 use contrail_etcd::Credentials;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use moka::sync::Cache;
 use tokio::time::timeout;
 use tonic::metadata::MetadataValue;
@@ -35,8 +37,12 @@ pub struct Dialer {
     pub(crate) roster: Arc<Roster>,
     tls: Arc<ClientTlsConfig>,
     /// For calls, apart from the engines' messages.
-    reading: Cache<(PeerId, Purpose), PeerClient<Channel>>,
+    reading: Cache<(PeerId, Purpose), Connection>,
 }
+
+/// All calls that come while it is being made wait for it. If each made its own, the tasks of a
+/// hundred nodes would begin more handshakes with one peer than it allows.
+type Connection = Shared<BoxFuture<'static, Result<PeerClient<Channel>, Error>>>;
 
 /// Each has a TCP connection of its own, so that a short call never waits behind megabytes of files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -163,12 +169,17 @@ impl Dialer {
     }
 
     async fn client(&self, peer: &Peer, purpose: Purpose) -> Result<PeerClient<Channel>, Error> {
-        if let Some(client) = self.reading.get(&(peer.id, purpose)) {
-            return Ok(client);
-        }
-        let client = self.connect(peer, READING_PING_TIMEOUT).await?;
-        self.reading.insert((peer.id, purpose), client.clone());
-        Ok(client)
+        let begin = || {
+            let (dialer, peer) = (self.clone(), peer.clone());
+            let connect = async move { dialer.connect(&peer, READING_PING_TIMEOUT).await };
+            let connection = connect.boxed().shared();
+            // It must go on if its callers give up, or a later one would find its time used up.
+            tokio::spawn(connection.clone());
+            connection
+        };
+        let has_failed = |connection: &Connection| matches!(connection.peek(), Some(Err(_)));
+        let entry = self.reading.entry((peer.id, purpose));
+        entry.or_insert_with_if(begin, has_failed).into_value().await
     }
 
     /// A new connection, which breaks if a ping goes unanswered for `ping_timeout`.

@@ -57,7 +57,7 @@ pub struct Peer {
 }
 
 /// A call that failed. [`Roster::is_dead`] tells whether the peer is known to be gone.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Error(String);
 

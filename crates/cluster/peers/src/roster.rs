@@ -47,6 +47,8 @@ const PLACE_CHECK_PAUSE_PER_MEMBER: Duration = Duration::from_millis(250);
 const PLACE_CHECK_PAUSE_MIN: Duration = Duration::from_secs(1);
 /// Within etcd's limit on the operations of a transaction. Beyond it the whole list is read.
 const BUCKETS_PER_READ_MAX: usize = 126;
+/// A node that checks its place looks for those of earlier releases among so many.
+const FIRST_MEMBERS_READ: i64 = 16;
 const BUCKETS_IN_FIRST_READ: usize = 16;
 /// A read takes this much more than the last one would have needed, so that one usually does.
 const READ_MARGIN: f64 = 1.25;
@@ -365,14 +367,17 @@ impl Roster {
     async fn check_place(&self, lease: &Lease, is_fit: bool) -> Result<(), Error> {
         let me = self.me.peer.id;
         let (mark, count) = (format!("{UNFIT_PREFIX}{me}"), || GetOptions::new().with_count_only());
+        let first = GetOptions::new().with_range(key(me)).with_limit(FIRST_MEMBERS_READ);
         let gets = [
-            TxnOp::get(MEMBERS_PREFIX, Some(count().with_range(key(me)))),
+            TxnOp::get(MEMBERS_PREFIX, Some(first)),
             TxnOp::get(UNFIT_PREFIX, Some(count().with_range(&*mark))),
             TxnOp::get(&*mark, Some(count())),
         ];
-        let [ahead, unfit_ahead, own_marks] =
-            counts(&self.etcd.txn(Txn::new().and_then(gets)).await?);
-        let for_duties = if is_fit { ahead.saturating_sub(unfit_ahead) } else { ahead };
+        let response = self.etcd.txn(Txn::new().and_then(gets)).await?;
+        let [ahead, unfit_ahead, own_marks] = counts(&response);
+        // Those do no duties, and do not know that they are unfit.
+        let passed = outdated(&reads(&response)[0]).count() + if is_fit { unfit_ahead } else { 0 };
+        let for_duties = ahead.saturating_sub(passed);
         *self.place.lock().unwrap() = Some(Place { among_all: ahead, for_duties });
         let correction = match (is_fit, own_marks) {
             (true, 1) => TxnOp::delete(mark, None),
@@ -423,9 +428,7 @@ impl Roster {
 
     /// The names of the members that run release 0.3.0 or an earlier one. It reads the whole list.
     pub async fn outdated_members(&self) -> Result<Vec<String>, Error> {
-        let entries = self.etcd.list(MEMBERS_PREFIX).await?;
-        let listings = entries.iter().flat_map(|it| serde_json::from_slice::<Listing>(it.value()));
-        Ok(listings.filter(|it| it.release.is_none()).map(|it| it.member.view.name).collect())
+        Ok(outdated(&self.etcd.list(MEMBERS_PREFIX).await?).map(|it| it.view.name).collect())
     }
 
     fn turnout(&self, buckets: &[u8]) -> Turnout {
@@ -458,6 +461,11 @@ fn counts<const READS: usize>(response: &TxnResponse) -> [usize; READS] {
 
 fn member(entry: &KeyValue) -> Option<Member> {
     serde_json::from_slice(entry.value()).ok()
+}
+
+fn outdated(entries: &[KeyValue]) -> impl Iterator<Item = Member> {
+    let listings = entries.iter().flat_map(|it| serde_json::from_slice::<Listing>(it.value()));
+    listings.filter(|listing| listing.release.is_none()).map(|listing| listing.member)
 }
 
 fn record(entry: &KeyValue) -> Option<Record> {

@@ -1,6 +1,7 @@
 //! The list of members and the links, on a real etcd.
 
 use std::collections::BTreeSet;
+use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -10,8 +11,10 @@ use contrail_api::{EpochList, NodeLoad, NodeView, Progress};
 use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Dialer, Host, Links, Member, MemberSize, Peer, PeerId, Piece, Roster};
+use futures::future::try_join_all;
 use futures::stream::BoxStream;
-use tokio::net::TcpListener;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
@@ -31,6 +34,7 @@ struct Site {
 
 struct Node {
     roster: Arc<Roster>,
+    dialer: Dialer,
     links: Links,
     inbox: mpsc::UnboundedReceiver<PeerId>,
 }
@@ -78,6 +82,35 @@ async fn workers_are_introduced_to_each_other_and_hear_only_their_own_edition() 
     assert_eq!(heard, [first.id()].into());
     assert_eq!(first.inbox.recv().await, Some(coordinator.id()));
     assert!(!stranger.roster.is_dead(second.id()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_that_begin_at_once_share_one_connection() {
+    const READS: u32 = 64;
+    let site = Site::start().await;
+    let (reader, holder) = (site.node("reader", "old").await, site.node("holder", "old").await);
+    let relay = TcpListener::bind((&site.host[..], 0)).await.unwrap();
+    let mut listed = holder.roster.me().clone();
+    let address = replace(&mut listed.peer.address, relay.local_addr().unwrap().to_string());
+    site.list([listed].into_iter()).await;
+    reader.roster.canvass(&buckets(), CORES_WANTED, Instant::now()).await.unwrap();
+
+    let mut connections = 0;
+    let pass_on = async {
+        loop {
+            let (mut near, _) = relay.accept().await.unwrap();
+            let mut far = TcpStream::connect(&address).await.unwrap();
+            connections += 1;
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    };
+    let read = |item| reader.dialer.read_blob(holder.id(), 0, Some(item), 0);
+    let replies = tokio::select! {
+        replies = timeout(LIMIT, try_join_all((0..READS).map(read))) => replies.unwrap(),
+        never = pass_on => never,
+    };
+    replies.unwrap();
+    assert_eq!(connections, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -193,10 +226,11 @@ impl Site {
         let links = Links::new(dialer.clone());
         let (sender, inbox) = mpsc::unbounded_channel();
         let host = Arc::new(Inbox(sender));
+        let node = Node { roster, dialer: dialer.clone(), links, inbox };
         tokio::spawn(
             async move { contrail_peers::serve(listener, &credentials, dialer, host).await },
         );
-        Node { roster, links, inbox }
+        node
     }
 }
 

@@ -18,6 +18,11 @@ pub struct Access {
     // their groups, and no administrator issues them; that gain was not measured. Set it if you
     // have an OpenID Connect provider. `journal/sign-on-and-readers.md` has the design.
     pub sign_on: Option<SignOnSettings>,
+    /// By name, the addresses to which watches may post their alerts.
+    // None by default, since a user could otherwise have a node call any host that it can reach. One lets
+    // an alert wake somebody; name yours once users have watches (`journal/watches.md`).
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub webhooks: BTreeMap<String, Secret>,
 }
 
 /// An OpenID Connect provider, and the cluster's registration with it.

@@ -137,6 +137,9 @@ pub struct Limits {
     /// A larger answer is not stored, but computed as it is read.
     #[serde(serialize_with = "exact_size")]
     pub answer_size: ByteSize,
+    /// The same for the text of an answer that comes from a linked graph, which is its compact form already.
+    #[serde(serialize_with = "exact_size")]
+    pub linked_answer_text: ByteSize,
     /// What a user's answers may take in the store together, compressed, and at most a tenth of the
     /// store. Further ones are computed as they are read. Administrators have no such limit.
     #[serde(serialize_with = "exact_size")]
@@ -173,7 +176,7 @@ pub struct Limits {
     // Off by default, since it deletes what cannot be replaced. It frees the store, and the 1 KB of
     // etcd that each length takes; the gain was not measured. Set it where recorders run
     // continuously, or they reach `lengths_per_user` after 86 days between them
-    // (`docs/known-issues.md`). `journal/growing-runs.md` says how ages are counted.
+    // (`docs/operators/settings.md`). `journal/growing-runs.md` says how ages are counted.
     pub recording_retention_seconds: Option<u64>,
     /// How much of the past of a run that is being recorded is kept, at least. Older parts are deleted.
     // It keeps a service's share of the store and of etcd level, and lets its recording go on for good
@@ -215,6 +218,7 @@ impl Default for Limits {
         Limits {
             cores_per_query: 800,
             answer_size: ByteSize::gb(10),
+            linked_answer_text: ByteSize::gb(8),
             answer_room_per_user: ByteSize::gb(100),
             queries_per_user: 16,
             share_per_user_percent: 75,

@@ -164,6 +164,11 @@ impl Ledger {
         self.sending.clone()
     }
 
+    /// Of the newest save.
+    pub(crate) fn newest_length(&self) -> contrail_machine::InstructionCount {
+        self.newest.as_ref().map(|save| save.manifest.facts().instructions).unwrap_or_default()
+    }
+
     pub(crate) fn note_shown(&mut self, save: &Save) {
         (self.shown, self.sending) = (Some(save.number), None);
     }

@@ -2,7 +2,7 @@
 //!
 //! A recorder writes to a [`Spool`], and never waits for the cluster. A [`Sender`] uploads from the
 //! spool. A spool whose recorder has gone is a *leftover*, which any later process can send.
-//! `docs/internals/recording-format.md` describes the files.
+//! `FORMAT.md` describes the files.
 
 mod address;
 mod address_file;

@@ -22,8 +22,8 @@ use crate::{
 const OUTAGE_TIME: Duration = Duration::from_secs(5);
 /// How often an idle sender looks for a new token or new nodes, which its heartbeats need too.
 const RELOAD_PERIOD: Duration = Duration::from_secs(2);
-/// A fresh length follows any other after this long. Each sends the chunks that are being filled again,
-/// so a shorter pause costs more (`journal/fresh-lengths.md`).
+/// A fresh length follows any other after this long, unless queries are being asked about the run. Each sends the chunks
+/// that are being filled again, so a shorter pause costs more (`journal/fresh-lengths.md`).
 const FRESH_PAUSE: Duration = Duration::from_secs(3);
 /// A cluster that is slow to take lengths, or a large manifest, makes the pause this many times as long
 /// as the last sending.
@@ -69,6 +69,10 @@ pub struct Sender {
     damage: Option<Damage>,
     next_fresh: Instant,
     next_idle_report: Instant,
+    /// A save that the cluster lacks, and the latest time at which it was seen to have all events.
+    whole_until: Option<(InstructionCount, u64)>,
+    /// The same once the cluster has that save, until it has been told.
+    unreported: Option<(InstructionCount, u64)>,
 }
 
 /// A chunk that the last mending could not make again.
@@ -125,6 +129,8 @@ impl Sender {
             damage: None,
             next_fresh,
             next_idle_report: next_fresh,
+            whole_until: None,
+            unreported: None,
         }
     }
 
@@ -258,7 +264,17 @@ impl Sender {
                 _ = self.keep_alive().await;
             }
             let longer = pause.map_or(RETRY_PAUSE_MIN, |pause| RETRY_PAUSE_MAX.min(pause * 2));
-            sleep(*pause.insert(if error.is_outage() { RETRY_PAUSE_MIN } else { longer })).await;
+            self.back_off(*pause.insert(longer), error.is_outage()).await;
+        }
+    }
+
+    /// The pause is partly random, so that hundreds of recorders do not come back at once. But a run that has
+    /// ended may have only seconds left in which to wait out an outage.
+    async fn back_off(&self, pause: Duration, is_outage: bool) {
+        let end = Instant::now() + pause.mul_f64(rand::random_range(0.5..=1.0));
+        sleep(RETRY_PAUSE_MIN).await;
+        while Instant::now() < end && !(is_outage && self.spool.ledger().stage == Stage::Closed) {
+            tokio::time::sleep_until(end.min(Instant::now() + RETRY_PAUSE_MIN)).await;
         }
     }
 
@@ -281,6 +297,7 @@ impl Sender {
             _ = timeout(RELOAD_PERIOD, self.spool.saves.changed.notified()).await;
             return Ok(());
         }
+        self.note_wholeness();
         let left = self.next_fresh.saturating_duration_since(Instant::now());
         let fresh = (left.is_zero() || is_retry).then(|| self.spool.ledger().take_fresh_in_hand());
         if let Some(save) = fresh.flatten() {
@@ -299,16 +316,30 @@ impl Sender {
         Ok(())
     }
 
+    /// A save's last event may be seconds older than the save. If the next event came before the recorder could
+    /// report that, a search would wait for a further save.
+    fn note_wholeness(&mut self) {
+        let shown = self.whole_until.take_if(|(length, _)| *length <= self.shown);
+        self.unreported = shown.or(self.unreported);
+        let (now, newest) = (unix_nanoseconds(), self.spool.ledger().newest_length());
+        if newest > self.shown && self.spool.latest_event.is_within(newest) {
+            self.whole_until = Some((newest, now));
+        }
+    }
+
     /// Without this, a flow could not tell a run that has nothing to send from one that cannot send it.
     /// A report that fails only makes flows call themselves incomplete.
     async fn report_idleness(&mut self, destination: &Destination) {
-        let now = Big(jiff::Timestamp::now().as_nanosecond() as u64);
-        if self.next_idle_report <= Instant::now() && self.spool.latest_event.is_within(self.shown)
-        {
+        let (now, is_due) = (unix_nanoseconds(), self.next_idle_report <= Instant::now());
+        let report = match self.spool.latest_event.is_within(self.shown) {
+            true if is_due || self.unreported.is_some() => Some((self.shown, now)),
+            _ => self.unreported,
+        };
+        if let Some((length, time)) = report {
             self.next_idle_report = Instant::now() + IDLE_REPORT_PERIOD;
-            let instructions = Some(Big(self.shown.0));
-            let idleness = Idleness { idle_at: Some(now), instructions, over_by: None };
-            _ = destination.report(idleness).await;
+            let (idle_at, instructions) = (Some(Big(time)), Some(Big(length.0)));
+            _ = destination.report(Idleness { idle_at, instructions, over_by: None }).await;
+            self.unreported = None;
         }
     }
 
@@ -399,7 +430,9 @@ impl Sender {
         let destination = self.connect().await?;
         let began = Instant::now();
         let outcome = transfer(&self.spool, &save, kind, &destination).await;
-        let pause = (began.elapsed() * FRESH_PAUSE_PER_SENDING).clamp(FRESH_PAUSE, FRESH_PAUSE_MAX);
+        let is_asked_about = outcome.as_ref().is_ok_and(|saved| saved.is_asked_about);
+        let least = if is_asked_about { Duration::ZERO } else { FRESH_PAUSE };
+        let pause = (began.elapsed() * FRESH_PAUSE_PER_SENDING).clamp(least, FRESH_PAUSE_MAX);
         self.next_fresh = began + pause;
         if is_kept(&outcome) {
             self.destination = Some(destination);

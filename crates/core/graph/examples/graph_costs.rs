@@ -7,7 +7,7 @@
 //! the graph is kept there, and a later run goes straight to the queries. `MEMORY_MIB` is what
 //! each part is given, by default 1024.
 //!
-//! In the place of `EPOCHS`, `spread:EPOCHS` links as a stream on many workers would. `follow:SECONDS`
+//! In the place of `EPOCHS`, `follow:SECONDS`
 //! links as one follower does in lengths of so many seconds, and `ahead:SECONDS` as it does while nobody asks.
 
 mod streaming;
@@ -25,8 +25,8 @@ use std::{
 
 use bytes::Bytes;
 use contrail_graph::{
-    InMemory, Manifest, Objects, Read, Root, Volume,
-    link::{self, LiveSet, Names, Transfers},
+    InMemory, Manifest, Objects, Read, Root,
+    link::{self, Wave, WaveKind, stream::Tip},
     read::{self, Extent},
 };
 use contrail_jit::Native;
@@ -56,7 +56,7 @@ struct Counting<'a>(&'a InMemory, [AtomicU64; 2]);
 /// Counts the bytes that it passes on.
 struct Sink<'a>(u64, &'a mut dyn io::Write);
 
-fn main() -> Result<(), Box<dyn Error>> {
+fn main() -> Result<(), Box<dyn Error + Send + Sync>> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let [folder, policy, epochs, queries @ ..] = &arguments[..] else {
         return Err("usage: graph_costs REC POLICY EPOCHS [QUERY...]".into());
@@ -113,7 +113,7 @@ fn save(folder: &Path, root: &str, objects: &InMemory) -> io::Result<()> {
 }
 
 /// Returns the name of the root.
-fn load(folder: &Path, objects: &InMemory) -> Result<String, Box<dyn Error>> {
+fn load(folder: &Path, objects: &InMemory) -> Result<String, Box<dyn Error + Send + Sync>> {
     for file in fs::read_dir(folder)? {
         let file = file?;
         objects
@@ -128,14 +128,11 @@ fn link_by(
     recording: &Recording,
     policy: Policy,
     objects: &InMemory,
-) -> Result<String, Box<dyn Error>> {
+) -> Result<String, Box<dyn Error + Send + Sync>> {
     let (method, number) = method.split_once(':').unwrap_or(("", method));
     let number = number.parse()?;
     let tip = match method {
-        "" => {
-            return Ok(link_all(recording, policy, number, objects)?.store_as_graph(objects)?.root);
-        }
-        "spread" => streaming::spread(recording, policy, number, objects)?,
+        "" => link_all(recording, policy, number, objects)?,
         "follow" | "ahead" => {
             streaming::follow(recording, policy, number, method == "follow", objects)?
         }
@@ -155,111 +152,60 @@ fn link_all(
     policy: Policy,
     epochs: u64,
     objects: &InMemory,
-) -> Result<Volume, contrail_graph::Error> {
-    let (stages, end) = (Stages::default(), recording.facts().instructions.0);
-    let summaries = in_parallel(epochs as usize, |epoch| {
-        replay(recording, policy, span_of(recording, epoch, epochs), &stages)
+) -> Result<Tip, contrail_graph::Error> {
+    let (stages, layout) = (Stages::default(), link::Layout::default());
+    let wave = Wave::first(InstructionCount(0), SHARDS, WaveKind::of_whole_run(policy));
+    let prepared = in_parallel(epochs as usize, |epoch| {
+        let prepare = |summary: &Summary| {
+            stages.time_all("1 prepare", || layout.prepare_for_shards(summary, SHARDS).unwrap())
+        };
+        let summaries = replay(recording, policy, span_of(recording, epoch, epochs), &stages);
+        Vec::from_iter(summaries.iter().map(prepare))
     });
-    let summaries = Vec::from_iter(summaries.into_iter().flatten());
-    let count = summaries.len();
-    let pruned = prune_all(&summaries, link::Naming::under(policy), &stages);
-    drop(summaries);
-    let (mut transfers, mut evaluated) = (Transfers::default(), Vec::new());
-    for (at, [transfer, _]) in pruned.iter().enumerate() {
-        evaluated.push(stages.time("6 name transfers", || transfers.cross(transfer).unwrap()));
-        if at == count / 2 {
-            stages.time("  one hop of name transfers", || {
-                let packed = transfers.pack();
-                transfers = Transfers::unpack(&packed).unwrap();
-                packed
-            });
-        }
-    }
-    let name_exits = |at: usize| link::name_exits(&pruned[at][1], &evaluated[at]).unwrap();
-    let exits = in_parallel(count, |at| stages.time_all("7 name exits", || name_exits(at)));
-    let entries = in_parallel(SHARDS, |shard| {
-        let mut names = Names::default();
-        let cross = |epoch: &Vec<Vec<u8>>| names.cross(&epoch[shard]).unwrap();
-        stages.time_all("8 name entries", || Vec::from_iter(exits.iter().map(cross)))
-    });
+    let prepared = Vec::from_iter(prepared.into_iter().flatten());
+    let join = |shard| wave.join(shard, &[], &column(&prepared, shard)).unwrap();
+    let joined = in_parallel(SHARDS, |shard| stages.time_all("2 join", || join(shard)));
+    let tie = |at: usize| wave.tie(&prepared[at][SHARDS], &column(&joined, at)).unwrap();
+    let tied = in_parallel(prepared.len(), |at| stages.time_all("3 tie", || tie(at)));
+    drop(joined);
+    stages.add("  of which knots", 0.0, tied.iter().map(|tied| tied[0].len()).sum());
+    let solved = stages.time_all("4 solve", || wave.solve(&column(&tied, 0), 1).unwrap());
     let write = |at: usize| {
-        let (pruned, entries) = (pruned[at].each_ref().map(Vec::as_slice), of_epoch(&entries, at));
-        link::write_segment(pruned, &evaluated[at], &entries, &format!("s{at}"), objects)
+        let inputs = [&prepared[at][SHARDS][..], &tied[at][1], &solved[at]];
+        wave.write(layout, inputs, &format!("s{at}"), objects).unwrap()
     };
-    let notes = in_parallel(count, |at| stages.time("9 write segment", || write(at).unwrap()));
-    let volume = finish(&notes, &stages, objects)?;
-
-    let edges = pruned.iter().map(|pruned| link::edges(&pruned[1])).sum::<Result<u64, _>>()? as f64;
-    println!("{count} summaries, {:.4} edges an instruction", edges / end as f64);
+    let written = in_parallel(prepared.len(), |at| stages.time("5 write segment", || write(at)));
+    drop((prepared, tied, solved));
+    let tip = finish(&written, &stages, objects)?;
+    println!("{} summaries", written.len());
     stages.print();
-    Ok(volume)
+    Ok(tip)
 }
 
 fn finish(
-    notes: &[Vec<u8>],
+    written: &[Vec<u8>],
     stages: &Stages,
     objects: &InMemory,
-) -> Result<Volume, contrail_graph::Error> {
-    let (finish, notes) = (
-        link::Finish::new(link::Layout::default(), SHARDS),
-        Vec::from_iter(notes.iter().map(Vec::as_slice)),
-    );
-    let [naming, sorting] = [(); 2].map(|()| Counting(objects, Default::default()));
-    let draft =
-        stages.time("a name families", || finish.name_families(&notes, "d", &naming).unwrap());
+) -> Result<Tip, contrail_graph::Error> {
+    let (finish, tip) = (link::Finish::new(link::Layout::default(), SHARDS), Tip::default());
+    let written = Vec::from_iter(written.iter().map(Vec::as_slice));
+    let rename = || finish.rename_families(&tip, &written, 1, "d", objects).unwrap();
+    let (draft, sorting) =
+        (stages.time("6 rename families", rename), Counting(objects, Default::default()));
     let sort = |stretch| finish.sort_entries(stretch, &draft, &sorting).unwrap();
-    let sorted =
-        in_parallel(finish.sorts().len(), |at| stages.time_all("b sort entries", || sort(at)));
-    for (step, Counting(_, [trips, bytes])) in
-        [("name families", &naming), ("sort entries", &sorting)]
-    {
-        println!("{step}: {trips:?} round trips, {:.1} MB", bytes.load(Relaxed) as f64 / 1e6);
-    }
+    let sorted = in_parallel(finish.sorts(), |at| stages.time_all("7 sort entries", || sort(at)));
+    let [trips, bytes] = sorting.1.map(AtomicU64::into_inner);
+    println!("sort entries: {trips} round trips, {:.1} MB", megabytes(bytes));
     let write = |at| {
-        finish.write_bucket(at, &draft, &of_epoch(&sorted, at), &format!("b{at}"), objects).unwrap()
+        finish.write_bucket(at, &draft, &column(&sorted, at), &format!("b{at}"), objects).unwrap()
     };
-    let buckets =
-        in_parallel(finish.buckets().len(), |at| stages.time("c write bucket", || write(at)));
-    finish.volume(&draft, &Vec::from_iter(buckets.iter().map(Vec::as_slice)), objects)
+    let buckets = in_parallel(finish.buckets(), |at| stages.time("8 write bucket", || write(at)));
+    let buckets = Vec::from_iter(buckets.iter().map(Vec::as_slice));
+    Ok(finish.extend(&tip, &draft, &buckets, None, objects)?.tip)
 }
 
-fn prune_all(summaries: &[Summary], naming: link::Naming, stages: &Stages) -> Vec<[Vec<u8>; 2]> {
-    let count = summaries.len();
-    let extracted = in_parallel(count, |at| {
-        stages.time_all("1 extract", || link::extract(&summaries[at], SHARDS, naming))
-    });
-    let marks = in_parallel(SHARDS, |shard| {
-        let mut live = LiveSet::default();
-        let cross = |epoch: &Vec<Vec<u8>>| live.cross(&epoch[shard]).unwrap();
-        let mut marks =
-            stages.time_all("2 mark live", || Vec::from_iter(extracted.iter().rev().map(cross)));
-        marks.reverse();
-        marks
-    });
-    let gather = |at: usize| link::gather_marks(&summaries[at], &of_epoch(&marks, at)).unwrap();
-    let gathered = in_parallel(count, |at| stages.time_all("3 gather marks", || gather(at)));
-    let (mut live, mut chained) = (LiveSet::default(), vec![Vec::new(); count]);
-    for at in (0..count).rev() {
-        let cross = || live.cross_transfer(&summaries[at], &gathered[at][0]).unwrap();
-        chained[at] = stages.time("4 mark transfers", cross);
-        if at == count / 2 {
-            stages.time("  one hop of mark transfers", || {
-                let packed = live.pack();
-                live = LiveSet::unpack(&packed).unwrap();
-                packed
-            });
-        }
-    }
-    let prune = |at: usize| {
-        link::prune(&summaries[at], [&gathered[at][1], &chained[at]], Default::default()).unwrap()
-    };
-    let pruned = in_parallel(count, |at| stages.time_all("5 drop dead", || prune(at)));
-    stages.add("  of which transfers", 0.0, pruned.iter().map(|pruned| pruned[0].len()).sum());
-    pruned
-}
-
-fn of_epoch(shards: &[Vec<Vec<u8>>], epoch: usize) -> Vec<&[u8]> {
-    shards.iter().map(|shard| &shard[epoch][..]).collect()
+fn column(results: &[impl AsRef<[Vec<u8>]>], item: usize) -> Vec<&[u8]> {
+    results.iter().map(|items| &items.as_ref()[item][..]).collect()
 }
 
 fn replay(recording: &Recording, policy: Policy, span: Span, stages: &Stages) -> Vec<Summary> {

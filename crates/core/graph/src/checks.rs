@@ -59,9 +59,11 @@ pub(crate) fn index(index: &Index, segments: &[Segment]) -> Result<(), Error> {
     };
     let Index { nodes, inputs_end, .. } = Index::new(segments, index.directory.clone(), Vec::new());
     let is_sound = (index.nodes, index.inputs_end) == (nodes, inputs_end)
-        && index.buckets.len().is_power_of_two()
+        && (index.buckets.len().is_power_of_two() || index.is_absent() && segments.len() == 1)
         && index.buckets.len() <= BUCKETS_MAX
-        && index.trees().all(is_tree);
+        && index.trees().all(is_tree)
+        && index.bridges.iter().all(|bridge| is_bridge(bridge, segments))
+        && index.bridges.is_sorted_by(|left, right| left.span.end <= right.span.start);
     ensure(is_sound, "an index is malformed")
 }
 
@@ -218,6 +220,18 @@ fn is_segment(segment: &Segment) -> bool {
         && segment.streams.iter().all(is_stream)
         && segment.events.iter().all(has_events)
         && [skeleton, segment.changes, inputs, outputs].iter().flatten().all(is_stored)
+}
+
+/// It must have just the span and the numbers of some of the `segments`.
+fn is_bridge(bridge: &Segment, segments: &[Segment]) -> bool {
+    let (span, nodes) = (bridge.span, bridge.nodes);
+    let first = segments.iter().find(|it| !it.span.is_empty() && it.span.start == span.start);
+    let last = segments.iter().find(|it| !it.span.is_empty() && it.span.end == span.end);
+    let has_them = first.zip(last).is_some_and(|(first, last)| {
+        (first.nodes.start, last.nodes.end, last.positions(INPUTS).end)
+            == (nodes.start, nodes.end, bridge.positions(INPUTS).end)
+    });
+    has_them && span.start < span.end && is_segment(bridge)
 }
 
 fn is_stream(Stream { table, blocks, bytes }: &Stream) -> bool {

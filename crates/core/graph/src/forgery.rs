@@ -16,7 +16,7 @@ const HEIGHT_MENDED: u8 = 6;
 /// Rewrites the tables in `objects`, and decodes a volume as if it had named them so.
 pub fn with_good_hashes(volume: &[u8], objects: &InMemory) -> Result<Manifest, Error> {
     let mut volume: Volume = volume::parse(volume)?;
-    for segment in &mut volume.segments {
+    for segment in volume.segments.iter_mut().chain(&mut volume.index.bridges) {
         let forger = Forger { folder: &segment.folder, objects };
         segment.streams.iter_mut().for_each(|stream| forger.mend_records(stream));
         for (_, stream) in &mut segment.events {

@@ -22,12 +22,11 @@ pub(crate) const KEYS_END: u64 = (TIERS as u64) << TIER_SHIFT;
 /// In a segment's changes, this stands for a name that has ended. No location holds a transient union.
 pub(crate) const NO_NAME: Run = Run { start: TRANSIENT + LISTS - 1, end: TRANSIENT + LISTS };
 
-/// A segment's changes are up to three lists, and each adds its own multiple of this to its locations.
-/// The shards and the transfers each keep a value for as long as they need it, and neither knows of the other.
+/// A segment's changes add a multiple of this to their locations, which says what kind of list they are.
 pub(crate) const LOCATIONS: u64 = 1 << u32::BITS;
+/// The list of a closed wave, which has only the locations that a later epoch reads.
 pub(crate) const READ_BY_SHARDS: u64 = 0;
-pub(crate) const READ_BY_TRANSFERS: u64 = LOCATIONS;
-/// A stream's one list, which has locations that nothing will ever read.
+/// That of any other segment, which has locations that nothing will ever read.
 pub(crate) const STREAMED: u64 = 2 * LOCATIONS;
 
 /// A key without its tier.

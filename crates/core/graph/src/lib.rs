@@ -1,5 +1,5 @@
 //! The linked graph: one acyclic graph from all of a run's inputs to all of its outputs, in which
-//! epochs, locations and copies have vanished. `docs/internals/graph-format.md` has what is stored.
+//! epochs, locations and copies have vanished. `FORMAT.md` has what is stored.
 //!
 //! [`link`] makes the graph from a run's summaries, in stages that a scheduler can spread over many
 //! machines, and [`index`] adds what narrow queries need. [`read`] answers any query from it, with no replay. Everything here is a pure function

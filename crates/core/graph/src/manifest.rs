@@ -1,5 +1,7 @@
 //! What a reader knows of a graph. It has the hash of every table, and the tables have those of the blocks.
 
+use std::ops::Range;
+
 use contrail_machine::{InstructionCount, Span};
 use serde::{Deserialize, Serialize};
 
@@ -7,14 +9,14 @@ use crate::{
     Error, Volume, checks,
     coding::{Hash, hash},
     cover::Cover,
-    error::damaged,
+    error::{damaged, ensure},
     events::{INPUTS, Outline},
     index::{entries::Group, tree::Tree},
     keys::Run,
 };
 
 /// Raise this with any change to what is stored.
-pub const FORMAT_VERSION: u16 = 12;
+pub const FORMAT_VERSION: u16 = 14;
 /// A digest of what the taint rules answer on a fixed set of runs. `tests/rules.rs` computes it, so
 /// no change of the rules passes the tests without outdating the graphs that were made before.
 pub const RULES_VERSION: u64 = 0x2116_f695_e71e_1d64;
@@ -72,8 +74,10 @@ pub(crate) struct Index {
     pub(crate) nodes: Run,
     pub(crate) inputs_end: u64,
     pub(crate) directory: Tree,
-    /// All other entries. Their count is a power of two.
+    /// All other entries. Their count is a power of two, unless the index [is absent](Index::is_absent).
     pub(crate) buckets: Vec<Tree>,
+    /// In order. Each has the span and the numbers of some of the volume's segments, and only lists and lasting unions.
+    pub(crate) bridges: Vec<Segment>,
 }
 
 /// The kinds of record: the tiers of node, and rows.
@@ -87,7 +91,7 @@ pub(crate) enum Kind {
 }
 
 /// The objects that one call wrote, which are numbered from 0.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Folder {
     pub(crate) prefix: String,
     pub(crate) objects: u32,
@@ -138,7 +142,14 @@ impl Manifest {
             manifest.segments.extend(segments);
             manifest.indexes.push(index);
         }
+        ensure(manifest.indexes.is_sorted_by_key(Index::is_absent), "an index is missing")?;
         checks::segments(&manifest.segments).map(|()| manifest)
+    }
+
+    /// How many of the segments are in the indexes. The rest are the newest, each in a volume of its own.
+    pub(crate) fn indexed_segments(&self) -> usize {
+        let absent = self.indexes.iter().rev().take_while(|index| index.is_absent()).count();
+        self.segments.len().saturating_sub(absent)
     }
 
     /// The size of all its objects.
@@ -147,7 +158,7 @@ impl Manifest {
     }
 
     /// The stored bytes of each kind of block.
-    pub fn sizes(&self) -> [(&'static str, u64); 8] {
+    pub fn sizes(&self) -> [(&'static str, u64); 9] {
         let sum = |bytes: &dyn Fn(&Segment) -> u64| self.segments.iter().map(bytes).sum();
         [
             ("lists", sum(&|segment| segment.stream(Kind::Lists).bytes)),
@@ -158,6 +169,7 @@ impl Manifest {
             ("events", sum(&|segment| segment.events.iter().map(|side| side.1.bytes).sum())),
             ("changes", sum(&|segment| segment.changes.map_or(0, |stored| stored.len.into()))),
             ("index", self.index_bytes()),
+            ("bridges", self.bridges().map(|bridge| bridge.folder.bytes).sum()),
         ]
     }
 
@@ -167,7 +179,35 @@ impl Manifest {
     }
 
     pub(crate) fn index_bytes(&self) -> u64 {
-        self.indexes.iter().flat_map(Index::folders).map(|folder| folder.bytes).sum()
+        self.indexes.iter().flat_map(Index::trees).map(|tree| tree.folder.bytes).sum()
+    }
+
+    /// A *layer* is a segment or a bridge. The bridges are numbered after the segments.
+    pub(crate) fn layer(&self, at: usize) -> &Segment {
+        let bridge = || self.bridges().nth(at - self.segments.len());
+        self.segments.get(at).or_else(bridge).expect("there is such a layer")
+    }
+
+    pub(crate) fn bridges(&self) -> impl Iterator<Item = &Segment> {
+        self.indexes.iter().flat_map(|index| &index.bridges)
+    }
+
+    /// In order, the fewest layers that have all that rows in the segments `own` can reach of those from `first` on.
+    pub(crate) fn layers_before(&self, first: usize, own: Range<usize>) -> Vec<usize> {
+        let rows_start =
+            self.segments.get(own.start).map_or(InstructionCount(0), |it| it.span.start);
+        let passed = Vec::from_iter(self.bridges().take_while(|it| it.span.end <= rows_start));
+        let layer = |at: usize| {
+            let (span, nodes) = (self.segments[at].span, self.segments[at].nodes);
+            let next = passed.partition_point(|it| it.span.end <= span.start);
+            // A bridge has all of its group's inputs, and a window of them may begin late in the group.
+            let starts = self.segments[first].span.start..=span.start;
+            let is_bridged = passed.get(next).is_some_and(|it| starts.contains(&it.span.start));
+            (!nodes.is_empty()).then_some(if is_bridged { self.segments.len() + next } else { at })
+        };
+        let mut layers = Vec::from_iter((first..own.end).filter_map(layer));
+        layers.dedup();
+        layers
     }
 
     fn folders(&self) -> impl Iterator<Item = &Folder> {
@@ -181,7 +221,12 @@ impl Index {
         let nodes =
             segments.iter().map(|segment| segment.nodes).reduce(Run::hull).unwrap_or_default();
         let inputs_end = segments.last().map_or(0, |last| last.positions(INPUTS).end);
-        Index { nodes, inputs_end, directory, buckets }
+        Index { nodes, inputs_end, directory, buckets, bridges: Vec::new() }
+    }
+
+    /// Whether its one segment has been published ahead of it.
+    pub(crate) fn is_absent(&self) -> bool {
+        self.buckets.is_empty() && self.directory.top.is_empty()
     }
 
     pub(crate) fn may_have(&self, group: Group) -> bool {
@@ -197,11 +242,17 @@ impl Index {
     }
 
     pub(crate) fn folders(&self) -> impl Iterator<Item = &Folder> {
-        self.trees().map(|tree| &tree.folder)
+        self.trees()
+            .map(|tree| &tree.folder)
+            .chain(self.bridges.iter().map(|bridge| &bridge.folder))
     }
 }
 
 impl Segment {
+    pub fn stored_bytes(&self) -> u64 {
+        self.folder.bytes
+    }
+
     pub(crate) fn stream(&self, kind: Kind) -> &Stream {
         &self.streams[kind as usize]
     }

@@ -20,6 +20,14 @@ pub trait Objects: Sync {
     fn expect(&self, _reads: Vec<Read>) {}
 
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error>;
+
+    /// The same for many objects, several of which may be under way at once.
+    fn put_all(&self, objects: &mut dyn Iterator<Item = (String, Vec<u8>)>) -> Result<(), Error> {
+        for (name, bytes) in objects {
+            self.put(&name, bytes)?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,10 @@
 //! coded as its distance from the last run of the same *class*, so that references to recent inputs
 //! and to old ones do not spoil each other's distances.
 
+mod sieve;
+
+pub(crate) use self::sieve::Mesh;
+use self::sieve::Sieve;
 use crate::{
     Error,
     coding::{
@@ -31,6 +35,7 @@ pub(crate) struct Records {
     pub(crate) ends: Vec<u32>,
     pub(crate) runs: Vec<Run>,
     columns: Columns,
+    sieve: Sieve,
 }
 
 /// Codes one block after another.
@@ -206,6 +211,20 @@ impl Records {
         self.ends.push(self.runs.len() as u32);
     }
 
+    /// The same records, in no more memory than they need.
+    pub(crate) fn compact_copy(&self) -> Records {
+        let (heads, ends, runs) = (self.heads.clone(), self.ends.clone(), self.runs.clone());
+        Records { heads, ends, runs, ..Records::default() }
+    }
+
+    /// What a [compact copy](Records::compact_copy) takes.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Records>()
+            + size_of_val(&self.heads[..])
+            + size_of_val(&self.ends[..])
+            + size_of_val(&self.runs[..])
+    }
+
     pub(crate) fn clear(&mut self) {
         self.heads.clear();
         self.ends.clear();
@@ -221,10 +240,8 @@ impl Records {
     }
 
     /// Replaces the records by those of a block.
-    pub(crate) fn decode(&mut self, mut block: &[u8]) -> Result<(), Error> {
-        for column in &mut self.columns {
-            take_column(&mut block, column)?;
-        }
+    pub(crate) fn decode(&mut self, block: &[u8]) -> Result<(), Error> {
+        take_columns(block, &mut self.columns)?;
         self.decode_runs()?;
         let (mut gaps, mut heads) = (&self.columns[GAPS][..], &self.columns[HEADS][..]);
         let mut end = 0_u64;
@@ -241,10 +258,6 @@ impl Records {
 
     fn decode_runs(&mut self) -> Result<(), Error> {
         let [_, _, tags, lengths, near, far] = &mut self.columns;
-        // Then a byte, or a word, can be read past the last that is used.
-        lengths.push(0);
-        near.push(0);
-        far.extend([0; size_of::<u64>()]);
         self.runs.resize(tags.len(), Run::default());
         decode_runs(tags, [lengths, near, far], &mut self.runs)
             .ok_or_else(|| damaged("a block's columns are cut short"))?;
@@ -257,6 +270,15 @@ impl Records {
         self.ends.truncate(records);
         Ok(())
     }
+}
+
+fn take_columns(mut block: &[u8], columns: &mut Columns) -> Result<(), Error> {
+    columns.iter_mut().try_for_each(|column| take_column(&mut block, column))?;
+    // Then a byte, or a word, can be read past the last that is used.
+    columns[LENGTHS].push(0);
+    columns[NEAR].push(0);
+    columns[FAR].extend([0; size_of::<u64>()]);
+    Ok(())
 }
 
 /// What a tag takes from each column: a mask for what is read there, and how many bytes that is.
@@ -298,29 +320,52 @@ const TAKES: [Takes; 1 << (u8::BITS as u8 - WIDTH_SHIFT)] = {
     table
 };
 
-/// The tags cannot be predicted, so nothing here branches on one.
-#[inline(never)]
-fn decode_runs(tags: &[u8], [lengths, near, far]: [&[u8]; 3], runs: &mut [Run]) -> Option<()> {
-    let (mut last, mut length_at, mut near_at, mut far_at) = ([0_u64; CLASSES], 0, 0, 0);
-    let last_word = far.len().checked_sub(size_of::<u64>())?;
-    for (&tag, run) in tags.iter().zip(runs) {
+/// Reads the run of one tag after another.
+struct RunReader<'a> {
+    lengths: &'a [u8],
+    near: &'a [u8],
+    far: &'a [u8],
+    length_at: usize,
+    near_at: usize,
+    far_at: usize,
+}
+
+impl<'a> RunReader<'a> {
+    fn new([lengths, near, far]: [&'a [u8]; 3]) -> RunReader<'a> {
+        RunReader { lengths, near, far, length_at: 0, near_at: 0, far_at: 0 }
+    }
+
+    /// The tags cannot be predicted, so nothing here branches on one. `last` has the end of each class's
+    /// last run, and is apart so that the reader can live in registers.
+    #[inline(always)]
+    fn next(&mut self, tag: u8, last: &mut [u64; CLASSES]) -> Option<Run> {
         let takes = &TAKES[usize::from(tag >> WIDTH_SHIFT)];
-        if far_at > last_word {
+        if self.far_at > self.far.len().checked_sub(size_of::<u64>())? {
             return None;
         }
-        let word = u64::from_le_bytes(*far[far_at..].first_chunk()?);
-        let code = word & takes.far_mask | u64::from(near.get(near_at)? & takes.near_mask);
-        let mut len = u64::from(lengths.get(length_at)? & takes.length_mask | takes.least_len);
+        let word = u64::from_le_bytes(*self.far[self.far_at..].first_chunk()?);
+        let code =
+            word & takes.far_mask | u64::from(self.near.get(self.near_at)? & takes.near_mask);
+        let mut len =
+            u64::from(self.lengths.get(self.length_at)? & takes.length_mask | takes.least_len);
         if len >= 0x80 {
-            (len, length_at) = long_length(lengths, length_at)?;
+            (len, self.length_at) = long_length(self.lengths, self.length_at)?;
         }
-        far_at += usize::from(takes.far);
-        near_at += usize::from(takes.near);
-        length_at += usize::from(takes.length);
+        self.far_at += usize::from(takes.far);
+        self.near_at += usize::from(takes.near);
+        self.length_at += usize::from(takes.length);
         let last = &mut last[usize::from(tag) % CLASSES];
         let start = last.wrapping_add(unzigzag(code));
         *last = start.wrapping_add(len);
-        *run = Run { start, end: *last };
+        Some(Run { start, end: *last })
+    }
+}
+
+#[inline(never)]
+fn decode_runs(tags: &[u8], columns: [&[u8]; 3], runs: &mut [Run]) -> Option<()> {
+    let (mut reader, mut last) = (RunReader::new(columns), [0; CLASSES]);
+    for (&tag, run) in tags.iter().zip(runs) {
+        *run = reader.next(tag, &mut last)?;
     }
     Some(())
 }
@@ -344,13 +389,15 @@ mod tests {
 
     proptest! {
         #[test]
-        fn numbers_of_every_width_read_back(
+        fn numbers_of_every_width_read_back_whole_and_sifted(
             records in prop::collection::vec(
                 (any_width(50), any_width(31), any::<bool>(),
                  prop::collection::vec((0..TIERS as u64, any_width(TIER_SHIFT), any_width(TIER_SHIFT)), 1..9)),
                 0..200,
             ),
             block_bytes in 1..4000_usize,
+            inputs in (any_width(TIER_SHIFT), any_width(TIER_SHIFT)),
+            floor in any_width(TIER_SHIFT),
         ) {
             let (mut encoder, mut end) = (SeriesEncoder::new([1 << 20; TIERS], block_bytes), 0);
             let mut expected = Vec::new();
@@ -365,6 +412,27 @@ mod tests {
             let (bytes, mut records, mut found) = (encoder.finish(), Records::default(), vec![]);
             let mut series = &bytes[..];
             while records.decode_next(&mut series).unwrap() {
+                found.extend(records.iter().map(|(head, runs)| (head, runs.to_vec())));
+            }
+            prop_assert_eq!(&found, &expected);
+
+            let mesh = Mesh { inputs: Run::at(inputs.0, inputs.1 + 1), floor };
+            let is_caught = |keys: Run| match keys.start >> TIER_SHIFT {
+                0 => keys.overlaps(mesh.inputs),
+                tier => keys.end > (tier << TIER_SHIFT) + floor,
+            };
+            expected.retain_mut(|(head, runs)| {
+                let stepped = if head.steps { u64::from(head.len) - 1 } else { 0 };
+                let keeps_first = is_caught(Run { end: runs[0].end + stepped, ..runs[0] });
+                let rest = runs.split_off(1).into_iter().filter(|&run| is_caught(run));
+                runs.truncate(keeps_first.into());
+                runs.extend(rest);
+                head.steps &= keeps_first;
+                !runs.is_empty()
+            });
+            (series, found) = (&bytes[..], vec![]);
+            while !series.is_empty() {
+                records.sift(take_section(&mut series).unwrap(), mesh).unwrap();
                 found.extend(records.iter().map(|(head, runs)| (head, runs.to_vec())));
             }
             prop_assert_eq!(found, expected);

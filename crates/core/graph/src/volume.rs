@@ -97,6 +97,19 @@ impl Root {
         Manifest::of(volumes.clone()).map(|_| volumes)
     }
 
+    /// Lists all that the graph needs.
+    pub fn describe(&self, objects: &dyn Objects) -> Result<StoredGraph, Error> {
+        let ((root, bytes), volumes) = (self.encode(), self.load_volumes(objects)?);
+        let parts = volumes.iter().flat_map(|it| it.segment_objects().chain(it.index_objects()));
+        let descriptions = self.volumes.iter().map(|volume| volume.name.clone());
+        Ok(StoredGraph {
+            root_bytes: bytes.len() as u32,
+            stored_bytes: self.stored_bytes() + bytes.len() as u64,
+            objects: parts.chain(descriptions).chain([root.clone()]).collect(),
+            root,
+        })
+    }
+
     /// What [`Root::open`] reads, for a caller that reads by itself.
     pub fn reads(&self, span: Span) -> Vec<Read> {
         self.overlapping(span).iter().map(|volume| whole(&volume.name, volume.len)).collect()
@@ -176,26 +189,6 @@ impl Volume {
     /// The names of the objects that a merged volume takes over.
     pub fn segment_objects(&self) -> impl Iterator<Item = String> {
         self.segments.iter().flat_map(|segment| segment.folder.names())
-    }
-
-    /// Stores its description and a root that lists only it.
-    pub fn store_as_graph(&self, objects: &dyn Objects) -> Result<StoredGraph, Error> {
-        Manifest::of([self.clone()])?;
-        let root = Root { volumes: vec![self.store(objects)?] };
-        let (name, bytes) = root.encode();
-        let root_bytes = bytes.len() as u32;
-        objects.put(&name, bytes)?;
-        let descriptions = [name.clone(), root.volumes[0].name.clone()];
-        Ok(StoredGraph {
-            root: name,
-            root_bytes,
-            stored_bytes: root.stored_bytes() + u64::from(root_bytes),
-            objects: self
-                .segment_objects()
-                .chain(self.index_objects())
-                .chain(descriptions)
-                .collect(),
-        })
     }
 
     /// Its description as it would be stored, for tests that change that.

@@ -2,6 +2,7 @@
 
 mod stream;
 mod volumes;
+mod waves;
 mod wide;
 
 use std::{collections::BTreeSet, sync::Mutex};
@@ -9,7 +10,10 @@ use std::{collections::BTreeSet, sync::Mutex};
 use bytes::Bytes;
 use contrail_graph::{
     Error, InMemory, Manifest, Objects, Read, Root, Volume, forgery,
-    link::{self, Finish, Layout, LiveSet, Names, Naming, Transfers},
+    link::{
+        self, Finish, Layout, Wave, WaveKind,
+        stream::{Published, Tip},
+    },
     read::{self, Budget, Extent, IfShort, Part, Strategy},
 };
 use contrail_machine::{
@@ -18,7 +22,9 @@ use contrail_machine::{
 use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term, canonical_text, sets};
 use contrail_recording::{Message, TrafficWriter};
 use contrail_summary::{Logger, Summary};
-use contrail_testkit::{Guest, History, TALLIES, echo_elf, random_query, tally_elf};
+use contrail_testkit::{
+    Guest, History, TALLIES, echo_elf, ends_of_shares, random_query, tally_elf,
+};
 use proptest::{
     collection::vec,
     prelude::{ProptestConfig, proptest},
@@ -36,7 +42,7 @@ struct Case {
     history: History,
     policy: Policy,
     /// That of `volume`.
-    naming: Naming,
+    kind: WaveKind,
     objects: InMemory,
     /// As it was linked whole. A test may put another graph in `manifest`.
     volume: Volume,
@@ -109,6 +115,7 @@ fn random_layout(random: &mut StdRng) -> (Layout, usize) {
         children_per_page: *[2, 5, 256].choose(random).unwrap(),
         bucket_bytes: *[300, 5000, 128 << 20].choose(random).unwrap(),
         most_members_remembered: *[0, 4, 1 << 22].choose(random).unwrap(),
+        bridged_bytes_max: *[100, 400, 2000, 20_000].choose(random).unwrap(),
     };
     (layout, *[1, 2, 3, 7, 40].choose(random).unwrap())
 }
@@ -118,8 +125,8 @@ fn misaligned(bytes: Vec<u8>) -> Vec<u8> {
     [&[0], &bytes[..]].concat()
 }
 
-fn aligned(copies: &[Vec<u8>]) -> Vec<&[u8]> {
-    copies.iter().map(|copy| &copy[1..]).collect()
+fn column(results: &[impl AsRef<[Vec<u8>]>], item: usize) -> Vec<&[u8]> {
+    results.iter().map(|items| &items.as_ref()[item][..]).collect()
 }
 
 fn slices(notes: &[Vec<u8>]) -> Vec<&[u8]> {
@@ -134,15 +141,17 @@ fn link(
     objects: &InMemory,
 ) -> Volume {
     let notes = write_segments(summaries, (layout, shards), random, objects);
-    let volume = Finish::new(layout, shards).in_sequence(&slices(&notes), "i", objects).unwrap();
-    let graph = volume.store_as_graph(objects).unwrap();
+    let finish = Finish::new(layout, shards);
+    let Published { tip, needless } =
+        finish.in_sequence(&Tip::default(), &slices(&notes), None, "i", objects).unwrap();
+    let graph = tip.load_root(objects).unwrap().describe(objects).unwrap();
     let (needed, before) = (BTreeSet::from_iter(graph.objects), objects.contents().len());
     objects.contents().retain(|name, _| needed.contains(name));
     let stored: usize = objects.contents().values().map(|object| object.len()).sum();
     assert_eq!(
         (before, stored as u64),
-        (needed.len() + 1, graph.stored_bytes),
-        "all but the draft"
+        (needed.len() + needless.len(), graph.stored_bytes),
+        "all else is listed as needless"
     );
     Root::load(&graph.root, graph.root_bytes, objects).unwrap().volumes[0].load(objects).unwrap()
 }
@@ -151,64 +160,50 @@ fn link_in_sequence(summaries: &[Summary], objects: &InMemory) -> Manifest {
     Manifest::of([link::in_sequence(summaries, "g", objects).unwrap()]).unwrap()
 }
 
-/// Equal layouts must give equal graphs, so the naming goes by the layout.
-fn naming_with(layout: Layout) -> Naming {
-    if layout.children_per_page == 5 { Naming::EveryExit } else { Naming::LiveExits }
+/// Equal layouts must give equal graphs, so the kind goes by the layout.
+fn kind_with(layout: Layout) -> WaveKind {
+    if layout.children_per_page == 5 { WaveKind::Last } else { WaveKind::Closed }
 }
 
-/// Returns their notes. As in a cluster, each scan often moves to another machine.
+/// What the steps of a first wave make, before it stores anything.
+struct Steps {
+    prepared: Vec<Vec<Vec<u8>>>,
+    joined: Vec<Vec<Vec<u8>>>,
+    tied: Vec<[Vec<u8>; 2]>,
+    solved: Vec<Vec<u8>>,
+}
+
+impl Steps {
+    fn of(wave: &Wave, layout: Layout, summaries: &[Summary], threads: usize) -> Steps {
+        let prepare = |summary| layout.prepare_for_shards(summary, wave.shards).unwrap();
+        let prepared = Vec::from_iter(summaries.iter().map(prepare));
+        let join = |shard| wave.join(shard, &[], &column(&prepared, shard)).unwrap();
+        let joined = Vec::from_iter((0..wave.shards).map(join));
+        let tie = |at: usize| wave.tie(&prepared[at][wave.shards], &column(&joined, at)).unwrap();
+        let tied = Vec::from_iter((0..summaries.len()).map(tie));
+        Steps { solved: wave.solve(&column(&tied, 0), threads).unwrap(), prepared, joined, tied }
+    }
+
+    fn write(&self, wave: &Wave, layout: Layout, prefix: &str, objects: &InMemory) -> Vec<Vec<u8>> {
+        let write = |at: usize| {
+            let copies = [&self.prepared[at][wave.shards], &self.tied[at][1], &self.solved[at]]
+                .map(|bytes| misaligned(bytes.clone()));
+            let inputs = copies.each_ref().map(|copy| &copy[1..]);
+            wave.write(layout, inputs, &format!("{prefix}{at}"), objects).unwrap()
+        };
+        (0..self.solved.len()).map(write).collect()
+    }
+}
+
 fn write_segments(
     summaries: &[Summary],
     (layout, shards): (Layout, usize),
     random: &mut StdRng,
     objects: &InMemory,
 ) -> Vec<Vec<u8>> {
-    let (mut live, mut pruned) = (vec![LiveSet::default(); shards], Vec::new());
-    let mut transferred = LiveSet::default();
-    let naming = naming_with(layout);
-    for summary in summaries.iter().rev() {
-        let cross = |(live, extracted): (&mut LiveSet, Vec<u8>)| {
-            if random.random_ratio(1, 3) {
-                *live = LiveSet::unpack(&misaligned(live.pack())[1..]).unwrap();
-            }
-            misaligned(live.cross(&misaligned(extracted)[1..]).unwrap())
-        };
-        let marks =
-            Vec::from_iter(live.iter_mut().zip(link::extract(summary, shards, naming)).map(cross));
-        let [seeds, marks] = link::gather_marks(summary, &aligned(&marks)).unwrap().map(misaligned);
-        if random.random_ratio(1, 3) {
-            transferred = LiveSet::unpack(&misaligned(transferred.pack())[1..]).unwrap();
-        }
-        let chained = misaligned(transferred.cross_transfer(summary, &seeds[1..]).unwrap());
-        pruned.push(
-            layout
-                .prune(summary, [&marks[1..], &chained[1..]], Default::default())
-                .unwrap()
-                .map(misaligned),
-        );
-    }
-    let (mut transfers, mut names) = (Transfers::default(), vec![Names::default(); shards]);
-    let mut notes = Vec::new();
-    for (index, pruned) in pruned.iter().rev().enumerate() {
-        if random.random_ratio(1, 3) {
-            transfers = Transfers::unpack(&misaligned(transfers.pack())[1..]).unwrap();
-        }
-        let [transfer, pruned] = pruned.each_ref().map(|copy| &copy[1..]);
-        let evaluated = &misaligned(transfers.cross(transfer).unwrap())[1..];
-        let cross = |(names, exits): (&mut Names, Vec<u8>)| {
-            if random.random_ratio(1, 3) {
-                *names = Names::unpack(&misaligned(names.pack())[1..]).unwrap();
-            }
-            misaligned(names.cross(&misaligned(exits)[1..]).unwrap())
-        };
-        let exits = link::name_exits(pruned, evaluated).unwrap();
-        let entries = Vec::from_iter(names.iter_mut().zip(exits).map(cross));
-        let (pruned, prefix) = ([transfer, pruned], format!("s{index}"));
-        let written = layout.write_segment(pruned, evaluated, &aligned(&entries), &prefix, objects);
-        notes.push(written.unwrap());
-    }
-    let empty = format!("{names:?} {transfers:?}").matches(" 0 pages)").count();
-    assert!(empty == shards + 1 || naming == Naming::EveryExit, "nothing is live at the end");
+    let wave = Wave::first(InstructionCount(0), shards, kind_with(layout));
+    let notes = Steps::of(&wave, layout, summaries, random.random_range(1..4))
+        .write(&wave, layout, "s", objects);
     assert!(notes.iter().all(|note| note.len() <= 1024));
     notes
 }
@@ -239,8 +234,8 @@ impl Case {
         let objects = InMemory::default();
         let (summaries, layout) = (summaries(&guest, policy, &cuts), random_layout(&mut random));
         let volume = link(&summaries, layout, &mut random, &objects);
-        let (manifest, naming) = (Manifest::of([volume.clone()]).unwrap(), naming_with(layout.0));
-        Case { seed, random, guest, history, policy, naming, objects, volume, manifest }
+        let (manifest, kind) = (Manifest::of([volume.clone()]).unwrap(), kind_with(layout.0));
+        Case { seed, random, guest, history, policy, kind, objects, volume, manifest }
     }
 
     fn query(&self, number: u64) -> Query {
@@ -295,6 +290,8 @@ impl Case {
         let [backward, scan, forward] = Strategy::ALL.map(|it| self.random_parts(it));
         let answers = [self.planned_parts(&query), backward, scan, forward]
             .map(|it| self.answer(&query, &it).1);
+        let parts = self.random_parts(Strategy::Scan);
+        self.answer(&Query { ends: true, ..query.clone() }, &parts).1?;
         let ends = [&self.history.inputs, &self.history.outputs]
             .map(|events| events.choose(&mut self.random).map_or(Position(0), |it| it.position));
         read::route(&self.manifest, ends, &self.objects)?;
@@ -317,7 +314,28 @@ impl Case {
                 outcome.unwrap();
                 assert!(text == expected, "seed {}: {} in {parts:?}", self.seed, query.to_json());
             }
+            let parts = self.random_parts(Strategy::Backward);
+            assert!(self.answer_on_threads(&query, &parts) == expected, "seed {}", self.seed);
+            self.check_ends(Query { ends: true, ..query });
         }
+    }
+
+    /// In little memory its pieces do not fit, and in much it makes none.
+    fn answer_on_threads(&mut self, query: &Query, parts: &[Part]) -> String {
+        let budget = fixed(*[0, 2000, 20_000, 300_000, 1 << 30].choose(&mut self.random).unwrap());
+        let (Case { manifest, objects, .. }, mut blocks) = (&*self, Vec::new());
+        for part in parts {
+            read::answer_on_threads(manifest, query, part, objects, budget, &mut blocks).unwrap();
+        }
+        String::from_utf8(sets::to_text(&blocks).unwrap()).unwrap()
+    }
+
+    fn check_ends(&mut self, query: Query) {
+        let parts = self.random_parts(Strategy::Scan);
+        let (shares, outcome) = self.answer(&query, &parts);
+        outcome.unwrap();
+        let (found, expected) = (ends_of_shares(&shares), self.expected(&query));
+        assert!(found == expected, "seed {}: {} in {parts:?}", self.seed, query.to_json());
     }
 }
 
@@ -363,7 +381,7 @@ proptest! {
 
     /// The scheduler relies on this when it makes a lost file again.
     #[test]
-    fn the_graph_does_not_depend_on_where_the_scans_moved(seed: u64, epochs in 1..30_u64) {
+    fn the_graph_does_not_depend_on_the_number_of_threads(seed: u64, epochs in 1..30_u64) {
         let cuts = (1..epochs).map(|epoch| epoch * 5000 / epochs).collect();
         let summaries = summaries(&Guest::random(seed, 5000), Policy::Data, &cuts);
         let [one, other] = [1, 2].map(|moves| {
@@ -451,99 +469,6 @@ fn changed(bytes: &[u8], random: &mut StdRng) -> Vec<u8> {
         bytes[at] = *[&nearby[..], &[0, 0xff, random.random()]].concat().choose(random).unwrap();
     }
     bytes
-}
-
-#[test]
-fn stages_refuse_what_belongs_to_another_epoch_or_attempt() {
-    let summaries = summaries(&Guest::random(3, 3000), Policy::Data, &BTreeSet::from([500]));
-    let (objects, mut live) = (InMemory::default(), [LiveSet::default(), LiveSet::default()]);
-    let [late, early] = [1, 0].map(|at| {
-        let extracted = link::extract(&summaries[at], 2, Naming::LiveExits);
-        [0, 1].map(|shard| live[shard].cross(&extracted[shard]).unwrap())
-    });
-    for marks in [&[&late[0][..], &late[1]][..], &[&early[1], &early[0]], &[&early[0]]] {
-        assert!(is_refused(link::gather_marks(&summaries[0], marks)));
-    }
-    let gathered = [(0, early), (1, late)]
-        .map(|(at, [one, other])| link::gather_marks(&summaries[at], &[&one, &other]).unwrap());
-    let mut transferred = LiveSet::default();
-    assert!(is_refused(transferred.cross_transfer(&summaries[1], &gathered[0][0])));
-    let [late, early] =
-        [1, 0].map(|at| transferred.cross_transfer(&summaries[at], &gathered[at][0]).unwrap());
-    assert!(is_refused(link::prune(&summaries[0], [&gathered[0][1], &late], Default::default())));
-    let pruned = [(0, early), (1, late)].map(|(at, chained)| {
-        link::prune(&summaries[at], [&gathered[at][1], &chained], Default::default()).unwrap()
-    });
-    let pruned = pruned.each_ref().map(|[transfer, pruned]| [&transfer[..], pruned]);
-
-    assert!(pruned.iter().any(|[_, pruned]| link::edges(pruned).unwrap() > 0));
-    let (mut transfers, mut names) = (Transfers::default(), [Names::default(), Names::default()]);
-    assert!(is_refused(transfers.cross(pruned[1][0])));
-    let evaluated = pruned.map(|[transfer, _]| transfers.cross(transfer).unwrap());
-    assert!(is_refused(link::name_exits(pruned[0][1], &evaluated[1])));
-    let exits = [0, 1].map(|at| link::name_exits(pruned[at][1], &evaluated[at]).unwrap());
-    assert!(is_refused(names[0].cross(&exits[1][0])));
-    let entries = exits.map(|exits| [0, 1].map(|at| names[at].cross(&exits[at]).unwrap()));
-    let write = |[at, chained, named]: [usize; 3], prefix| {
-        let entries = entries[named].each_ref().map(Vec::as_slice);
-        link::write_segment(pruned[at], &evaluated[chained], &entries, prefix, &objects)
-    };
-    assert!(is_refused(write([0, 1, 0], "mixed")) && is_refused(write([0, 0, 1], "mixed")));
-    let [first, second, again] =
-        [(0, "a"), (1, "b"), (1, "c")].map(|(at, prefix)| write([at; 3], prefix).unwrap());
-    let entries = entries[1].each_ref().map(Vec::as_slice);
-    let layout = Layout { block_bytes: 1, ..Layout::default() };
-    let other = layout.write_segment(pruned[1], &evaluated[1], &entries, "d", &objects).unwrap();
-    let finish = Finish::new(Layout::default(), 2);
-    let name = |notes: [&[u8]; 2]| finish.name_families(&notes, "e", &objects);
-    assert!(is_refused(name([&second, &first])));
-    let [draft, same, other] = [second, again, other].map(|it| name([&first, &it]).unwrap());
-    let sort = |stretch| finish.sort_entries(stretch, &draft, &objects).unwrap();
-    let sorted = Vec::from_iter((0..finish.sorts().len()).map(sort));
-    let write = |bucket: usize, draft: &[u8], item: usize| {
-        let shares = Vec::from_iter(sorted.iter().map(|shares| &shares[item][..]));
-        finish.write_bucket(bucket, draft, &shares, &format!("f{bucket}"), &objects)
-    };
-    assert!(is_refused(write(0, &draft, 1)) && is_refused(write(0, &other, 0)));
-    let buckets = [0, 1].map(|bucket| write(bucket, &draft, bucket).unwrap());
-    let buckets = buckets.each_ref().map(Vec::as_slice);
-    finish.volume(&draft, &buckets, &objects).unwrap();
-    // It has the same blocks as `draft`, in another folder.
-    finish.volume(&same, &buckets, &objects).unwrap();
-    assert!(is_refused(finish.volume(&other, &buckets, &objects)));
-    assert!(is_refused(finish.volume(&draft, &[buckets[1], buckets[0]], &objects)));
-    assert!(is_refused(finish.volume(&draft, &buckets[..1], &objects)));
-}
-
-/// The later segment's names are those of a link that cut the start of the run elsewhere.
-#[test]
-fn segments_of_two_attempts_are_refused_though_they_adjoin() {
-    let guest = echo([5, 9, 30, 2].into_iter());
-    let late = guest.history().instructions.0 - 3;
-    let objects = InMemory::default();
-    let attempt = |cuts: &[u64]| {
-        let summaries = summaries(&guest, Policy::Data, &cuts.iter().copied().collect());
-        let (mut live, mut transferred) = (LiveSet::default(), LiveSet::default());
-        let pruned = Vec::from_iter(summaries.iter().rev().map(|summary| {
-            let marks = live.cross(&link::extract(summary, 1, Naming::LiveExits)[0]).unwrap();
-            let [seeds, marks] = link::gather_marks(summary, &[&marks]).unwrap();
-            let chained = transferred.cross_transfer(summary, &seeds).unwrap();
-            link::prune(summary, [&marks, &chained], Default::default()).unwrap()
-        }));
-        let (mut transfers, mut names) = (Transfers::default(), Names::default());
-        Vec::from_iter(pruned.iter().rev().enumerate().map(|(index, [transfer, pruned])| {
-            let prefix = format!("{cuts:?}/{index}");
-            let evaluated = transfers.cross(transfer).unwrap();
-            let entries = names.cross(&link::name_exits(pruned, &evaluated).unwrap()[0]).unwrap();
-            link::write_segment([transfer, pruned], &evaluated, &[&entries], &prefix, &objects)
-                .unwrap()
-        }))
-    };
-    let finish =
-        |notes: [&[u8]; 3]| Finish::new(Layout::default(), 1).in_sequence(&notes, "b", &objects);
-    let (one, other) = (attempt(&[2, late]), attempt(&[3, late]));
-    finish([&one[0], &one[1], &one[2]]).unwrap();
-    assert!(matches!(finish([&one[0], &one[1], &other[2]]), Err(Error::Damaged(_))));
 }
 
 #[test]
@@ -643,13 +568,17 @@ fn following_a_running_total_or_one_channel_reads_a_small_part_of_the_graph() {
     let last = Term { events: Range::only(history.outputs.len() as u64 - 1), ..Term::EVERYTHING };
     let backward = Query { sinks: Selector { terms: vec![last] }, ..Query::default() };
     let ways = [(from(terms[0]), Strategy::Forward), (backward, Strategy::Backward)];
-    let asks = [IfShort::CarryOn, IfShort::AskForDescendants, IfShort::Ask].map(|if_short| {
-        ways.each_ref().map(|(query, strategy)| {
-            let (part, budget) =
-                (Part { strategy: *strategy, ..part.clone() }, Budget { bytes: 10_000, if_short });
-            let outcome = read::answer(&manifest, query, &part, &objects, budget, &mut Vec::new());
-            matches!(outcome, Err(Error::WantsMemory))
-        })
-    });
+    let asks =
+        [IfShort::CarryOn, IfShort::AskForDescendants, IfShort::AskBeyond(0)].map(|if_short| {
+            ways.each_ref().map(|(query, strategy)| {
+                let (part, budget) = (
+                    Part { strategy: *strategy, ..part.clone() },
+                    Budget { bytes: 10_000, if_short },
+                );
+                let outcome =
+                    read::answer(&manifest, query, &part, &objects, budget, &mut Vec::new());
+                matches!(outcome, Err(Error::WantsMemory))
+            })
+        });
     assert_eq!(asks, [[false, false], [true, false], [true, true]]);
 }

@@ -1,46 +1,26 @@
-//! Which registers' taint matters at each instruction, and what is known of them.
-//!
-//! Most arithmetic only feeds branches and addresses, and its taint goes nowhere. A register is
-//! *live* if some path from here takes its taint to memory, to an indirect jump or to a call. Since that holds
-//! for every path that a guest could take, a dead register may be given any term, in this epoch
-//! and across a cut, and no answer changes. Nothing is assumed about calling conventions.
-//!
-//! Calls count so that every register is exact at moments that a recording lists. A question about
-//! the state or about branches starts from one of those, in code for which every register is live.
-//!
-//! In the same way, many live registers only ever feed arithmetic or addresses, which take all
-//! four lanes together. Such a register is given that union in every lane, which logs nothing.
+//! What is known of the live registers' terms, at each instruction that is compiled.
 //!
 //! Shapes hold only for the paths that native code takes, so they are checked on the way in.
 
-use std::hint::select_unpredictable;
+use std::{hint::select_unpredictable, ops::Range, sync::Arc};
 
-use contrail_machine::Op;
-use contrail_query::Policy;
 use contrail_summary::{Moves, RawTracker, Term};
 
 use crate::{
     flow::{Flow, Shape, Shapes},
     listing::Listing,
+    liveness::{Live, Liveness, MOST_PASSES},
     run::Kept,
 };
 
-/// Which of a program's analyses is meant.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Variant {
-    pub(crate) policy: Policy,
-    /// If not, every block begins with no shape assumed.
-    pub(crate) shaped: bool,
-    /// Whether every register is live everywhere.
-    pub(crate) every_register: bool,
-}
-
 #[derive(Debug)]
 pub(crate) struct Analysis {
-    pub(crate) policy: Policy,
-    flows: Vec<Flow>,
-    /// Before each instruction.
+    pub(crate) liveness: Arc<Liveness>,
+    /// For each instruction, its place among the states, or 0 if native code never stands before it.
+    places: Vec<u32>,
     states: Vec<State>,
+    /// That of the instruction after each state.
+    flows: Vec<Flow>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,112 +43,82 @@ struct Sorted {
     loose: u32,
 }
 
-/// Real programs settle in a dozen passes. One built not to is given the state that is always true.
-const MOST_PASSES: usize = 100;
-
 impl Analysis {
-    pub(crate) fn new(listing: &Listing, variant: Variant) -> Analysis {
-        let Variant { policy, shaped, every_register } = variant;
-        let nothing = State { live: 0, by_lane: 0, shapes: [Shape::CLEAN; 32], ..State::ANY };
-        let exact: Vec<Flow> =
-            listing.instructions.iter().map(|one| Flow::of(one, policy)).collect();
-        let mut analysis =
-            Analysis { policy, flows: exact.clone(), states: vec![nothing; listing.len()] };
-        let mut seen = vec![None; listing.len()];
-        if every_register
-            || (0..MOST_PASSES).all(|_| analysis.spread_liveness(listing, &exact, &mut seen))
-        {
-            analysis.states.fill(State { shapes: nothing.shapes, ..State::ANY });
-            analysis.flows = exact;
+    /// For the code of these `blocks`. Unless it is `shaped`, every one of them begins with no shape assumed.
+    pub(crate) fn new(
+        listing: &Listing,
+        blocks: &[Range<usize>],
+        liveness: Arc<Liveness>,
+        shaped: bool,
+    ) -> Analysis {
+        let (places, states, flows) =
+            (vec![0; listing.len()], vec![State::ANY], vec![Flow::Nothing]);
+        let mut analysis = Analysis { liveness, places, states, flows };
+        let mut starts = Vec::new();
+        for block in blocks {
+            block.clone().for_each(|index| analysis.add_state(listing, index));
+            starts.push(block.start);
+            starts.extend(blocks_after(listing, block));
         }
+        starts.iter().for_each(|&start| analysis.add_state(listing, start));
+
         let assume_nothing = |analysis: &mut Analysis, is_chosen: &dyn Fn(usize) -> bool| {
-            for block in listing.blocks().filter(|block| is_chosen(block.start)) {
-                analysis.states[block.start].shapes = State::ANY.shapes;
+            for &start in starts.iter().filter(|&&start| is_chosen(start)) {
+                analysis.states[analysis.places[start] as usize].shapes = State::ANY.shapes;
             }
         };
         assume_nothing(&mut analysis, &|start| !shaped || listing.is_open(start));
-        let mut is_stale = vec![true; listing.len()];
-        if (0..MOST_PASSES).all(|_| analysis.spread_shapes(listing, &mut is_stale)) {
+        let mut is_stale = vec![true; analysis.states.len()];
+        if (0..MOST_PASSES).all(|_| analysis.spread_shapes(listing, blocks, &mut is_stale)) {
             assume_nothing(&mut analysis, &|_| true);
             is_stale.fill(true);
-            analysis.spread_shapes(listing, &mut is_stale);
+            analysis.spread_shapes(listing, blocks, &mut is_stale);
         }
         analysis.states.iter_mut().for_each(State::sort);
         analysis
     }
 
     pub(crate) fn before(&self, index: usize) -> &State {
-        &self.states[index]
+        &self.states[self.places[index] as usize]
     }
 
     pub(crate) fn flow(&self, index: usize) -> Flow {
-        self.flows[index]
+        self.flows[self.places[index] as usize]
     }
 
-    /// The registers that are live once an instruction has run, and those that are so by lane.
-    pub(crate) fn live_after(&self, listing: &Listing, index: usize) -> [u32; 2] {
-        let is_call = listing.instructions[index].op == Op::Ecall;
-        let Some(successors) = listing.successors(index).filter(|_| !is_call) else {
-            return [State::ANY.live, State::ANY.by_lane];
-        };
-        successors.fold([0; 2], |[live, by_lane], address| {
-            let next = listing.index_of(address).map_or(&State::ANY, |next| &self.states[next]);
-            [live | next.live, by_lane | next.by_lane]
-        })
-    }
-
-    /// One backward pass. Returns whether it changed anything. For each instruction, `seen` has what
-    /// was live after it the last time.
-    fn spread_liveness(
-        &mut self,
-        listing: &Listing,
-        exact: &[Flow],
-        seen: &mut [Option<[u32; 2]>],
-    ) -> bool {
-        let mut changed = false;
-        for (index, &exact) in exact.iter().enumerate().rev() {
-            let [mut live, mut by_lane] = self.live_after(listing, index);
-            if seen[index].replace([live, by_lane]) == Some([live, by_lane]) {
-                continue;
-            }
-            let written = 1 << listing.instructions[index].rd.index();
-            let flow = if by_lane & written != 0 { exact } else { exact.blurred() };
-            let is_needed = matches!(flow, Flow::Store { .. }) || live & written != 0;
-            (live, by_lane) = (live & !written, by_lane & !written);
-            if is_needed {
-                (live, by_lane) = (live | flow.reads(), by_lane | flow.reads_by_lane());
-            }
-            let state = &mut self.states[index];
-            changed |= (state.live, state.by_lane) != (live, by_lane);
-            (state.live, state.by_lane, self.flows[index]) = (live, by_lane, flow);
+    fn add_state(&mut self, listing: &Listing, index: usize) {
+        if self.places[index] == 0 {
+            let Live { all: live, by_lane } = self.liveness.before(index);
+            self.places[index] = self.states.len() as u32;
+            self.states.push(State { live, by_lane, shapes: [Shape::CLEAN; 32], ..State::ANY });
+            self.flows.push(self.liveness.flow(listing, index));
         }
-        changed
     }
 
     /// One forward pass over the blocks that are stale. Returns whether it widened the start of any block.
-    fn spread_shapes(&mut self, listing: &Listing, is_stale: &mut [bool]) -> bool {
+    fn spread_shapes(
+        &mut self,
+        listing: &Listing,
+        blocks: &[Range<usize>],
+        is_stale: &mut [bool],
+    ) -> bool {
         let mut changed = false;
-        for block in listing.blocks() {
-            if !std::mem::take(&mut is_stale[block.start]) {
+        for block in blocks {
+            let first = self.places[block.start] as usize;
+            if !std::mem::take(&mut is_stale[first]) {
                 continue;
             }
-            let (last, mut shapes) = (block.end - 1, self.states[block.start].shapes);
-            for index in block {
-                self.states[index].shapes = shapes;
-                shapes = shapes_after(
-                    &shapes,
-                    listing.instructions[index].rd.index(),
-                    &self.flows[index],
-                );
+            let mut shapes = self.states[first].shapes;
+            for (index, place) in block.clone().zip(first..) {
+                self.states[place].shapes = shapes;
+                let rd = listing.instructions[index].rd.index();
+                shapes = shapes_after(&shapes, rd, &self.flows[place]);
             }
-            let successors = listing.successors(last).into_iter().flatten();
-            for next in successors.filter_map(|address| listing.index_of(address)) {
-                if listing.instructions[next].op == Op::Illegal {
-                    continue;
-                }
+            for next in blocks_after(listing, block).map(|next| self.places[next] as usize) {
                 let state = &mut self.states[next];
-                for (register, shape) in shapes.into_iter().enumerate() {
-                    let joined = state.shapes[register].join(state.as_seen(register, shape));
+                for register in state.live_registers() {
+                    let seen = state.as_seen(register, shapes[register]);
+                    let joined = state.shapes[register].join(seen);
                     if std::mem::replace(&mut state.shapes[register], joined) != joined {
                         (changed, is_stale[next]) = (true, true);
                     }
@@ -179,14 +129,20 @@ impl Analysis {
     }
 }
 
+/// The starts of those that are known to come after a block.
+fn blocks_after(listing: &Listing, block: &Range<usize>) -> impl Iterator<Item = usize> {
+    let successors = listing.successors(block.end - 1).into_iter().flatten();
+    successors.filter_map(|at| listing.index_of(at)).filter(|&next| listing.starts_block(next))
+}
+
 impl State {
     /// What holds at an indirect jump, and wherever else control goes out of sight.
     pub(crate) const ANY: State = {
         let mut shapes = [Shape::Loose; 32];
         shapes[0] = Shape::CLEAN;
         State {
-            live: !1,
-            by_lane: !1,
+            live: Live::ANY.all,
+            by_lane: Live::ANY.by_lane,
             shapes,
             sorted: Sorted { clean: 0, uniform: 0, partial: 0, loose: !1 },
         }

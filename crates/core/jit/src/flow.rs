@@ -36,8 +36,8 @@ pub(crate) enum Flow {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum LoadAddress {
     Always(Register),
-    /// If the first byte lies in a read-only page.
-    IfReadOnly(Register),
+    /// If the first byte lies in a read-only page, or in a declared range.
+    IfInTable(Register),
 }
 
 /// What is known of a register's lanes before the program runs. Leaving some lanes clean takes a
@@ -67,7 +67,8 @@ impl Flow {
         let load = |width: u8, extends: bool| {
             let lanes = if extends && !copy { Moves::ALL_LANES } else { (1 << width) - 1 };
             let address = match policy {
-                Policy::Table => LoadAddress::IfReadOnly(rs1),
+                Policy::Table if instruction.is_declared_look_up() => LoadAddress::Always(rs1),
+                Policy::Table => LoadAddress::IfInTable(rs1),
                 _ => LoadAddress::Always(address),
             };
             Flow::Load { width, lanes, address }
@@ -146,7 +147,7 @@ impl Flow {
             Flow::Pick(from, _) => [from; 2],
             Flow::Lanewise(registers) | Flow::Mix(registers, _) => registers,
             Flow::Load { address, .. } | Flow::LoadWhole { address, .. } => {
-                let (LoadAddress::Always(base) | LoadAddress::IfReadOnly(base)) = address;
+                let (LoadAddress::Always(base) | LoadAddress::IfInTable(base)) = address;
                 [base; 2]
             }
             Flow::Store { value, address, .. } => [value, address],

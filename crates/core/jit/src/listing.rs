@@ -5,14 +5,16 @@
 
 use std::ops::Range;
 
-use contrail_machine::{Instruction, Op, Program, decode};
+use contrail_machine::{Address, Instruction, Op, PAGE_SIZE, Program, decode};
 
 /// The instructions at consecutive addresses, named by index. Gaps between segments are illegal.
 #[derive(Debug)]
 pub(crate) struct Listing {
     pub(crate) start: u32,
-    /// No address from this one on is read-only.
-    pub(crate) read_only_end: u32,
+    /// The program's declared ranges of look-ups, less those that are read-only anyway. They ascend.
+    pub(crate) writable_tables: Vec<Range<u32>>,
+    /// No address from this one on is read-only, or in such a range.
+    pub(crate) tables_end: u32,
     pub(crate) instructions: Vec<Instruction>,
     marks: Vec<Mark>,
     /// For each instruction, the index just past its block.
@@ -43,46 +45,95 @@ pub(crate) enum Next {
     Nowhere,
 }
 
-/// Compiling takes a few microseconds and up to a hundred bytes for each instruction.
-const MOST_INSTRUCTIONS: u32 = 1 << 21;
+/// The code between two addresses, which is compiled as a whole when it is first run.
+///
+/// A program has only one unless it is vast. A jump from one to another leaves native code, which takes as long as
+/// some dozens of instructions.
+#[derive(Clone, Debug)]
+pub(crate) struct Window {
+    pub(crate) addresses: Range<u32>,
+    /// Otherwise it probably has only constants, which often share a segment with the code.
+    pub(crate) is_likely_run: bool,
+}
 
-fn near_entry(program: &Program) -> impl Iterator<Item = (u32, &[Instruction])> {
-    let (entry, reach) = (program.entry().0 as usize / 4, MOST_INSTRUCTIONS as usize / 2);
-    program.code().filter_map(move |(address, code)| {
-        let first = address.0 as usize / 4;
-        let [from, to] = [entry.saturating_sub(reach), entry + reach]
-            .map(|end| end.saturating_sub(first).min(code.len()));
-        (from < to).then(|| (4 * (first + from) as u32, &code[from..to]))
-    })
+/// Compiling takes a few microseconds and up to a hundred bytes for each instruction.
+const WINDOW_BYTES_MAX: u32 = 8 << 20;
+/// A vast program's constants are told from its code in pieces of so many words.
+const PIECE_WORDS: usize = 16 << 10;
+
+impl Window {
+    /// In ascending order. They cover all of the program's code.
+    pub(crate) fn all_of(program: &Program) -> Vec<Window> {
+        let ret = decode(0x0000_8067);
+        let pieces = Vec::from_iter(program.code().flat_map(|(address, code)| {
+            let starts = (address.0..).step_by(4 * PIECE_WORDS);
+            code.chunks(PIECE_WORDS).zip(starts).map(|(piece, start)| {
+                let addresses = start..start + 4 * piece.len() as u32;
+                let is_likely_run = piece.contains(&ret) || addresses.contains(&program.entry().0);
+                Window { addresses, is_likely_run }
+            })
+        }));
+        let fits = |first: &Window, last: &Window| {
+            last.addresses.end - first.addresses.start <= WINDOW_BYTES_MAX
+        };
+        let is_vast = pieces.first().zip(pieces.last()).is_some_and(|(one, two)| !fits(one, two));
+        let mut windows = Vec::<Window>::new();
+        for piece in pieces {
+            match windows.last_mut() {
+                Some(window)
+                    if !is_vast
+                        || window.is_likely_run == piece.is_likely_run && fits(window, &piece) =>
+                {
+                    window.addresses.end = piece.addresses.end;
+                    window.is_likely_run |= piece.is_likely_run;
+                }
+                _ => windows.push(piece),
+            }
+        }
+        windows
+    }
+
+    /// How long its listing would be, and how many of those instructions are legal.
+    pub(crate) fn measure(&self, program: &Program) -> (usize, usize) {
+        let instructions = self.code(program).flat_map(|(_, code)| code);
+        (self.addresses.len() / 4, instructions.filter(|one| one.op != Op::Illegal).count())
+    }
+
+    fn code<'a>(&self, program: &'a Program) -> impl Iterator<Item = (u32, &'a [Instruction])> {
+        program.code().filter_map(|(address, code)| {
+            let [from, to] = [self.addresses.start, self.addresses.end]
+                .map(|end| (end.saturating_sub(address.0) as usize / 4).min(code.len()));
+            (from < to).then(|| (address.0 + 4 * from as u32, &code[from..to]))
+        })
+    }
 }
 
 impl Listing {
-    /// Takes as much code around the entry point as fits. A segment may be cut short, since large
-    /// constants often share one with the code.
-    pub(crate) fn new(program: &Program) -> Option<Listing> {
-        let mut near = near_entry(program);
-        let (start, code) = near.next()?;
-        let mut instructions = code.to_vec();
-        for (address, code) in near {
+    pub(crate) fn new(program: &Program, window: &Window) -> Listing {
+        let (start, mut instructions) = (window.addresses.start, Vec::new());
+        for (address, code) in window.code(program) {
             instructions.resize((address - start) as usize / 4, decode(0));
             instructions.extend_from_slice(code);
         }
         let marks = vec![Mark::Inside; instructions.len()];
-        let read_only_end = program.read_only_end().0;
-        let mut listing =
-            Listing { start, read_only_end, instructions, marks, block_ends: Vec::new() };
+        let is_writable = |range: &&Range<u32>| {
+            let pages = (range.start..range.end).step_by(PAGE_SIZE).chain([range.end - 1]);
+            pages.map(Address).any(|address| !program.is_read_only(address))
+        };
+        let writable_tables =
+            Vec::from_iter(program.look_ups().ranges().iter().filter(is_writable).cloned());
+        let tables_end =
+            writable_tables.last().map_or(0, |table| table.end).max(program.read_only_end().0);
+        let mut listing = Listing {
+            start,
+            writable_tables,
+            tables_end,
+            instructions,
+            marks,
+            block_ends: Vec::new(),
+        };
         listing.mark_blocks(program);
-        Some(listing)
-    }
-
-    /// How long the program's listing would be, and how many of its instructions are legal.
-    pub(crate) fn measure(program: &Program) -> (usize, usize) {
-        let (mut first, mut len, mut legal) = (None, 0, 0);
-        for (address, code) in near_entry(program) {
-            len = (address - *first.get_or_insert(address)) as usize / 4 + code.len();
-            legal += code.iter().filter(|instruction| instruction.op != Op::Illegal).count();
-        }
-        (len, legal)
+        listing
     }
 
     pub(crate) fn len(&self) -> usize {

@@ -98,7 +98,7 @@ impl Overlap {
     fn surely_carried(&mut self, address: LoadAddress) -> Unknowns {
         match address {
             LoadAddress::Always(base) => self.all(base),
-            LoadAddress::IfReadOnly(_) => 0,
+            LoadAddress::IfInTable(_) => 0,
         }
     }
 

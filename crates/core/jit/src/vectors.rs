@@ -61,7 +61,8 @@ impl Vectors {
         Vectors::PORTABLE
     }
 
-    pub(crate) fn is_avx512(self) -> bool {
+    /// If so, the host has `avx512f`, `avx512bw` and `popcnt`.
+    pub fn is_avx512(self) -> bool {
         self.is_avx512
     }
 }

@@ -1,11 +1,14 @@
 //! Native code leaves the machine as the interpreter does, and its summaries give the oracle's
 //! answers, with wild jumps and with cuts inside blocks. `CONTRAIL_SEEDS` asks for a longer hunt.
 
-use std::collections::HashSet;
+mod common;
 
+use std::{collections::HashSet, sync::Arc};
+
+use common::native_for;
 use contrail_jit::Native;
 use contrail_machine::{
-    Address, Event, Instruction, InstructionCount, Machine, Observer, Op, Span,
+    Address, Event, Instruction, InstructionCount, Machine, Observer, Op, Program, Span,
 };
 use contrail_passes::{InTurn, Pass, stages};
 use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector, canonical_text};
@@ -72,7 +75,7 @@ fn check_states(mut logger: Option<Logger>) {
     for (seed, guest) in guests() {
         let [(mut expected, mut expected_world), (mut machine, mut world)] =
             [guest.start(), guest.start()];
-        let native = Native::of(machine.program());
+        let native = native_for(&machine);
         logger
             .iter_mut()
             .for_each(|logger| logger.begin(&machine, Policy::Data, &Observed::Outputs, 1 << 30));
@@ -101,7 +104,7 @@ fn answer(
     natively: bool,
 ) -> Vec<Row> {
     let (mut machine, mut world) = guest.start();
-    let native = Native::of(machine.program());
+    let native = native_for(&machine);
     let mut summaries = Vec::new();
     let last = query.observed.span().map_or(InstructionCount(u64::MAX), |sinks| sinks.end);
     for cut in cuts.map(|cut| cut.min(last)) {
@@ -167,7 +170,25 @@ fn logging_under_table() {
     check_logging(Policy::Table);
 }
 
-/// Otherwise the test above could pass with no look-up followed, or with every address.
+#[test]
+fn logging_under_table_with_declared_look_ups() {
+    let (mut logger, mut differing) = (Logger::new(), 0);
+    let [table, index] =
+        [Policy::Table, Policy::Index].map(|policy| Query { policy, ..Query::default() });
+    for (seed, plain) in guests() {
+        let guest = plain.clone().with_random_look_ups(seed);
+        let rows = expected(&guest, &table);
+        for natively in [true, false] {
+            let found = answer(&guest, cuts(seed), &table, &mut logger, natively);
+            assert!(found == rows, "seed {seed}, natively: {natively}");
+        }
+        differing +=
+            usize::from(rows != expected(&plain, &table) && rows != expected(&guest, &index));
+    }
+    assert!(differing > guests().count() / 10, "the declarations mattered only {differing} times");
+}
+
+/// Otherwise `logging_under_table` could pass with no look-up followed, or with every address.
 #[test]
 fn table_lies_between_data_and_index_and_often_differs_from_both() {
     let mut differing = 0;
@@ -299,10 +320,19 @@ impl<O: Observer> Observer for Counted<O> {
 /// The tests above would pass just as well if no native code ever ran.
 #[test]
 fn most_instructions_run_natively() {
+    check_native_share(Native::of, 3);
+}
+
+#[test]
+fn most_instructions_come_to_run_natively_in_code_that_grows() {
+    check_native_share(|program| Native::growing(program, 256), 2);
+}
+
+fn check_native_share(native_of: impl Fn(&Arc<Program>) -> Native, one_in: u64) {
     let (mut all, mut interpreted, mut logger) = (0, 0, Logger::new());
     for seed in 0..20 {
         let (mut machine, mut world) = Guest::random(seed, 20_000).start();
-        let native = Native::of(machine.program());
+        let native = native_of(machine.program());
         if !native.is_available() {
             return assert!(
                 !cfg!(target_arch = "x86_64") || std::env::var_os("CONTRAIL_INTERPRET").is_some()
@@ -313,7 +343,7 @@ fn most_instructions_run_natively() {
         _ = machine.run(InstructionCount(u64::MAX), &mut world, &mut counted);
         (all, interpreted) = (all + machine.cpu.instructions.0, interpreted + counted.1);
     }
-    assert!(interpreted < all / 3, "{interpreted} of {all} were interpreted");
+    assert!(interpreted < all / one_in, "{interpreted} of {all} were interpreted");
 }
 
 #[test]
@@ -328,4 +358,34 @@ fn large_constants_beside_the_code_do_not_turn_native_code_off() {
     let expected = guest.history();
     assert!(!expected.outputs.is_empty());
     assert_eq!((machine.cpu.instructions, end), (expected.instructions, Some(expected.end)));
+}
+
+#[test]
+fn code_that_is_far_from_the_entry_point_runs_natively_and_exactly() {
+    let mut logger = Logger::new();
+    for distance in [5 << 20, 20 << 20] {
+        let guest = Guest { elf: contrail_testkit::vast_elf(distance), ..Guest::random(1, 4000) };
+        let (mut machine, mut world) = guest.start();
+        let native = Native::of(machine.program());
+        logger.begin(&machine, Policy::Data, &Observed::Outputs, 1 << 30);
+        let mut counted = Counted(native.logging(&mut logger), 0);
+        _ = machine.run(InstructionCount(u64::MAX), &mut world, &mut counted);
+        let (all, interpreted) = (machine.cpu.instructions.0, counted.1);
+        assert!(interpreted < all / 5 || !native.is_available(), "{interpreted} of {all}");
+
+        let (query, cuts) = (Query::default(), (1..).map(|epoch| InstructionCount(epoch * 999)));
+        let expected = contrail_oracle::rows(&query, |pass| _ = guest.run(pass));
+        assert!(!expected.is_empty());
+        assert_eq!(answer(&guest, cuts, &query, &mut logger, true), expected);
+    }
+}
+
+#[test]
+fn a_large_program_is_not_compiled_for_a_short_run() {
+    let native = |elf| Native::of(Guest { elf, ..Guest::soup(0) }.start().0.program());
+    let [small, large] = [8 << 10, 2 << 20].map(contrail_testkit::vast_elf).map(native);
+    let can_compile = small.is_available();
+    assert_eq!(small.for_run_of(100).is_available(), can_compile);
+    assert_eq!(large.clone().for_run_of(1 << 30).is_available(), can_compile);
+    assert!(!large.for_run_of(1 << 20).is_available());
 }

@@ -1,9 +1,12 @@
 //! Marking notes exactly the bytes that the interpreter writes, and can undo them. Watching stops
 //! exactly where the interpreter first reads a watched byte.
 
+mod common;
+
+use common::native_for;
 use std::collections::{BTreeMap, BTreeSet};
 
-use contrail_jit::{Marker, Native, Vectors, Watch, undo};
+use contrail_jit::{Marker, Vectors, Watch, undo};
 use contrail_machine::{
     Address, End, Event, Instruction, InstructionCount, LineBytes, Machine, Observer, Op,
 };
@@ -45,8 +48,13 @@ impl Observer for Accesses {
 fn guests() -> impl Iterator<Item = (StdRng, Guest)> {
     (0..200).flat_map(|seed| {
         let scatter = Guest { elf: scatter_elf(seed), ..Guest::soup(seed) };
-        [Guest::soup(seed), Guest::random(seed, 4000), Guest::trespasser(seed), scatter]
-            .map(|guest| (StdRng::seed_from_u64(seed), guest))
+        [
+            Guest::soup(seed),
+            Guest::random(seed, 4000).with_random_look_ups(seed),
+            Guest::trespasser(seed),
+            scatter,
+        ]
+        .map(|guest| (StdRng::seed_from_u64(seed), guest))
     })
 }
 
@@ -66,7 +74,7 @@ fn check_marks(vectors: Vectors) {
     for (number, (mut random, guest)) in guests().enumerate() {
         let [(mut expected, mut its_world), (mut machine, mut world)] =
             [guest.start(), guest.start()];
-        let (native, mut slices, mut end) = (Native::of(machine.program()), Vec::new(), None);
+        let (native, mut slices, mut end) = (native_for(&machine), Vec::new(), None);
         while end.is_none() && machine.cpu.instructions.0 < INSTRUCTIONS {
             let (before, mut accesses) = (contents(&machine), Accesses::default());
             for _ in 0..2 {
@@ -129,7 +137,7 @@ fn a_watch_pauses_before_the_first_read_and_forgets_what_is_overwritten() {
         watch.set(masks.into_iter().map(|(line, mask)| LineBytes { line, mask }));
 
         let (mut machine, mut world) = guest.start();
-        let native = Native::of(machine.program());
+        let native = native_for(&machine);
         // Every register is needed, so that no load is passed over.
         let mut watching = native.watching(&mut watch, Policy::Data, &Observed::LeadIn);
         _ = machine.run(end, &mut world, &mut watching);

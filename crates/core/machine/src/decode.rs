@@ -57,9 +57,33 @@ impl Op {
     }
 }
 
+impl Instruction {
+    /// Whether it is a load that lies among its program's [`LookUps`](crate::LookUps).
+    #[inline(always)]
+    pub fn is_declared_look_up(&self) -> bool {
+        self.rs2.0 == DECLARED_LOOK_UP
+    }
+
+    pub(crate) fn declare_look_up(&mut self) {
+        if self.op.load_width() > 0 {
+            self.rs2.0 = DECLARED_LOOK_UP;
+        }
+    }
+}
+
+/// A load has no `rs2`. This spare bit still reads as `x0` there, and keeps an instruction at eight bytes.
+const DECLARED_LOOK_UP: u8 = 0x80;
+
 /// One of `x0` to `x31`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct Register(u8);
+
+impl PartialEq for Register {
+    #[inline(always)]
+    fn eq(&self, other: &Register) -> bool {
+        self.index() == other.index()
+    }
+}
 
 impl Register {
     pub const ZERO: Register = Register(0);

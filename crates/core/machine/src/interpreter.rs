@@ -114,6 +114,20 @@ impl Machine {
         Machine { cpu, memory, program }
     }
 
+    /// A second machine in the same state. All its writable pages count as changed.
+    pub fn fork(&self, memory: Memory) -> Machine {
+        let mut fork = Machine::new(self.program.clone(), memory);
+        fork.cpu.clone_from(&self.cpu);
+        for &page in self.memory.used_pages() {
+            let bytes = self.memory.page(page);
+            // The others are the program's own, which it has installed.
+            if let Some(copy) = fork.memory.write(page.address(), bytes.len() as u32) {
+                copy.copy_from_slice(bytes);
+            }
+        }
+        fork
+    }
+
     pub fn program(&self) -> &Arc<Program> {
         &self.program
     }

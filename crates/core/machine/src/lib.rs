@@ -9,8 +9,10 @@ mod decode;
 mod density;
 mod interpreter;
 mod lines;
+mod look_ups;
 mod memory;
 mod program;
+mod trial;
 mod units;
 mod write_map;
 
@@ -18,6 +20,7 @@ pub use calls::{CLOCK_CHANNEL, InputCall, RANDOM_CHANNEL, Received, SEND_CALL, W
 pub use decode::{Instruction, Op, Register, decode};
 pub use interpreter::{Cpu, End, Fault, Machine, Observer};
 pub use lines::{LINE_SIZE, LineBytes, set_bits};
+pub use look_ups::LookUps;
 pub use memory::{Era, MEMORY_END, MEMORY_START, Memory, PAGE_SIZE, Page, RawMemory};
 pub use program::{LoadError, Program};
 pub use units::{Address, Channel, Event, EventNumber, InstructionCount, Position, Span, Time};

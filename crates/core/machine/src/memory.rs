@@ -28,6 +28,8 @@ pub struct Memory {
     /// The runs of read-only pages, in ascending order. With these, the check of a call's buffer
     /// does not depend on its size, which may be a gigabyte however few bytes arrive.
     protected: Vec<Range<usize>>,
+    /// Those of the installed program.
+    pub(crate) look_ups: crate::LookUps,
     density: Density,
     era: Era,
     page_limit: usize,
@@ -104,6 +106,7 @@ impl Memory {
             used: Vec::new(),
             changed: Vec::new(),
             protected: Vec::new(),
+            look_ups: crate::LookUps::default(),
             density: Density::new(),
             era: Era::new(),
             page_limit: PAGE_COUNT,
@@ -149,6 +152,11 @@ impl Memory {
     pub fn read_only(&self) -> impl Iterator<Item = Range<u32>> {
         let address = |page: usize| (page * PAGE_SIZE) as u32;
         self.protected.iter().map(move |run| address(run.start)..address(run.end))
+    }
+
+    /// For an observer, which is shown the memory and not the program.
+    pub fn look_ups(&self) -> &crate::LookUps {
+        &self.look_ups
     }
 
     pub fn raw(&mut self) -> RawMemory {
@@ -227,6 +235,12 @@ impl Memory {
         self.density.clear();
         self.page_limit = PAGE_COUNT;
         self.era = Era::new();
+    }
+
+    /// How many more pages may be used, which becomes `count`.
+    pub(crate) fn replace_spare_pages(&mut self, count: usize) -> usize {
+        let limit = std::mem::replace(&mut self.page_limit, self.used.len() + count);
+        limit.saturating_sub(self.used.len())
     }
 
     /// Segments must be protected in ascending order of address.

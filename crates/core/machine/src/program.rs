@@ -7,7 +7,9 @@ use object::{
     read::elf::{FileHeader, ProgramHeader},
 };
 
-use crate::{Address, Instruction, MEMORY_END, MEMORY_START, Memory, Op, PAGE_SIZE, decode};
+use crate::{
+    Address, Instruction, LookUps, MEMORY_END, MEMORY_START, Memory, Op, PAGE_SIZE, decode,
+};
 
 /// Segments may share bytes of the file, so without a limit a small file could demand gigabytes.
 const MAX_LOADED_BYTES: u64 = 256 << 20;
@@ -28,6 +30,7 @@ pub struct Program {
     parts: Vec<Part>,
     /// Those of all the parts, one after another.
     instructions: Vec<Instruction>,
+    look_ups: LookUps,
     memory_bytes: u64,
 }
 
@@ -45,6 +48,8 @@ pub enum LoadError {
     TooLarge,
     #[error("the loaded program takes more than the limit of {0} bytes of memory")]
     TooHeavy(u64),
+    #[error("the ELF file declares over {} ranges of look-ups", crate::look_ups::RANGES_MAX)]
+    TooManyLookUps,
     #[error("the ELF segment at {address:#010x} {problem}")]
     Segment { address: u32, problem: &'static str },
 }
@@ -128,10 +133,11 @@ impl Program {
             executable_segments.extend(segment.executable.then_some(segment));
         }
         let mut instructions = Vec::with_capacity(words);
-        instructions.extend(parts.iter().flat_map(Part::decode));
+        let look_ups = LookUps::of(header, file)?;
+        instructions.extend(parts.iter().flat_map(|part| part.decode(&look_ups)));
         assert_eq!(instructions.len(), words, "every part has the words that were counted");
         let entry = Address(header.e_entry(endian));
-        Ok(Program { entry, executable_segments, parts, instructions, memory_bytes })
+        Ok(Program { entry, executable_segments, parts, instructions, look_ups, memory_bytes })
     }
 
     /// What this value holds, apart from any machine that runs the program.
@@ -194,6 +200,15 @@ impl Program {
         segments.get(first).is_some_and(|segment| page(segment.address) <= page(address.0))
     }
 
+    pub fn look_ups(&self) -> &LookUps {
+        &self.look_ups
+    }
+
+    /// Whether the policy `table` follows the base register of this load from `address`.
+    pub fn is_look_up(&self, load: &Instruction, address: Address) -> bool {
+        load.is_declared_look_up() || self.is_read_only(address) || self.look_ups.contains(address)
+    }
+
     /// No address from this one on is read-only.
     pub fn read_only_end(&self) -> Address {
         let end =
@@ -214,6 +229,7 @@ impl Program {
         for segment in &self.executable_segments {
             memory.protect(Address(segment.address), segment.size);
         }
+        memory.look_ups.clone_from(&self.look_ups);
     }
 
     /// Code that holds the instruction at `pc`, or `None` if fetching from there faults.
@@ -281,11 +297,17 @@ impl Part {
         self.address.next_multiple_of(4)
     }
 
-    fn decode(&self) -> impl Iterator<Item = Instruction> {
+    fn decode(&self, look_ups: &LookUps) -> impl Iterator<Item = Instruction> {
         let padding = (self.first_word() - self.address) as usize;
         let words = self.contents.get(padding..).unwrap_or_default().chunks(4);
-        (words.take(self.code.len()))
-            .map(|bytes| decode(bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte))))
+        words.take(self.code.len()).zip((self.first_word()..).step_by(4)).map(|(bytes, pc)| {
+            let word = bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte));
+            let mut instruction = decode(word);
+            if look_ups.contains(Address(pc)) {
+                instruction.declare_look_up();
+            }
+            instruction
+        })
     }
 }
 

@@ -1,5 +1,5 @@
 //! Write maps: which bytes a span of a run writes, and in which sixteenths of the span it writes
-//! each line. `docs/internals/recording-format.md` gives their stored form.
+//! each line. `crates/engine/recording/FORMAT.md` gives their stored form.
 
 use std::fmt;
 

@@ -12,7 +12,7 @@ use std::{
     io::{self, BufWriter, Write},
     path::Path,
     sync::Mutex,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use contrail_jit::Native;
@@ -30,7 +30,7 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const CHECKPOINTS_PER_EPOCH: usize = 2;
 /// As if the chain went on to another node this often.
-const SUMMARIES_PER_PACKING: usize = 4;
+const SUMMARIES_PER_PACKING: usize = 32;
 const GRAPH_BYTES: usize = 1 << 30;
 /// An end with at most this many identities is narrow.
 const NARROW: u64 = 16_384;
@@ -40,10 +40,11 @@ struct Cost {
     cpu: Duration,
     /// What the stage would have to wait for, with idle cores for its helpers.
     serial: Duration,
+    wait: Duration,
     bytes: usize,
 }
 
-/// It counts CPU time and not waits, so that a busy machine changes the figures little.
+/// A busy machine changes the CPU times far less than the waits.
 struct Costs {
     by_stage: Mutex<BTreeMap<String, Cost>>,
     threads: Threads,
@@ -88,10 +89,13 @@ fn main() -> Result<()> {
         let context = Context { query: &query, pass, seeds, is_trail: false, helpers: costs };
         prunings = Some(run_pass(context, &summaries, prunings.as_deref(), costs)?);
     }
-    eprintln!("{} summaries; CPU seconds, those that are serial, and MB made", summaries.len());
-    for (name, Cost { cpu, serial, bytes }) in &*costs.by_stage.lock().unwrap() {
-        let [cpu, serial] = [cpu, serial].map(Duration::as_secs_f64);
-        eprintln!("{name:16} {cpu:7.2} {serial:7.2} {:9.1}", *bytes as f64 / 1e6);
+    eprintln!(
+        "{} summaries; CPU seconds, those that are serial, the wait, and MB made",
+        summaries.len()
+    );
+    for (name, Cost { cpu, serial, wait, bytes }) in &*costs.by_stage.lock().unwrap() {
+        let [cpu, serial, wait] = [cpu, serial, wait].map(Duration::as_secs_f64);
+        eprintln!("{name:16} {cpu:7.2} {serial:7.2} {wait:7.2} {:9.1}", *bytes as f64 / 1e6);
     }
     Ok(())
 }
@@ -169,11 +173,12 @@ fn seal(recording: &Recording, policy: Policy, folder: &Path) -> Result<()> {
 
 impl Costs {
     fn time(&self, name: &str, stage: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
-        let before = process_cpu();
+        let (before, start) = (process_cpu(), Instant::now());
         let made = stage()?;
         let (cpu, mut by_stage) = (process_cpu() - before, self.by_stage.lock().unwrap());
         let cost = by_stage.entry(name.to_owned()).or_default();
         cost.cpu += cpu;
+        cost.wait += start.elapsed();
         cost.serial += cpu - std::mem::take(&mut *self.shared_cpu.lock().unwrap());
         cost.bytes += made.len();
         Ok(made)

@@ -47,11 +47,11 @@ impl Frontier {
     }
 
     pub(crate) fn run_count(&self) -> usize {
-        self.shards.iter().map(|shard| shard.runs.len()).sum()
+        self.shards.iter().map(Shard::run_count).sum()
     }
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = &Run> {
-        self.shards.iter().flat_map(|shard| &shard.runs)
+        self.shards.iter().flat_map(Shard::runs)
     }
 
     /// Lets `change` take runs out of lists of neighbouring shards, side by side.
@@ -63,7 +63,7 @@ impl Frontier {
     ) -> Vec<R> {
         let share = self.shards.len().div_ceil(pieces(threads)).max(1);
         let results = map(helpers, threads, self.shards.chunks_mut(share), change);
-        self.shards.retain(|shard| !shard.runs.is_empty());
+        self.shards.retain(|shard| shard.run_count() > 0);
         results
     }
 
@@ -80,7 +80,7 @@ impl Frontier {
             self.adopt(sets, &mut shards);
             added.append(&mut shards);
         }
-        let threads = helpers.parts_for(added.iter().map(|shard| shard.runs.len()).sum());
+        let threads = helpers.parts_for(added.iter().map(Shard::run_count).sum());
         added.sort_by_key(|shard| shard.number);
         let mut work: Vec<(Shard, &mut [Shard])> = Vec::new();
         let mut rest = &mut self.shards[..];
@@ -88,20 +88,15 @@ impl Frontier {
             let number = alike[0].number;
             let before = rest.partition_point(|shard| shard.number < number);
             rest = &mut rest[before..];
-            let mut shard = rest
-                .first_mut()
-                .filter(|shard| shard.number == number)
-                .map(take)
-                .unwrap_or_default();
-            shard.number = number;
-            work.push((shard, alike));
+            let known = rest.first_mut().filter(|shard| shard.number == number);
+            work.push((known.map_or_else(|| Shard::empty(number), take), alike));
         }
 
         let (share, sets) = (work.len().div_ceil(pieces(threads)).max(1), &self.sets);
         let merged = map(helpers, threads, work.chunks_mut(share), |work| {
             merge(work, sets, wants_new_places)
         });
-        self.shards.retain(|shard| !shard.runs.is_empty());
+        self.shards.retain(|shard| shard.run_count() > 0);
         let mut new_places = Vec::new();
         for (Addition { mut shards, sets }, mut places) in merged {
             self.adopt(sets, &mut shards);
@@ -121,8 +116,8 @@ impl Frontier {
             return;
         }
         let mut adopted = vec![Label::NONE; sets.len()];
-        for shard in shards {
-            for run in shard.runs.iter_mut().filter(|run| run.label >= first) {
+        for runs in shards.iter_mut().map(Shard::runs_to_relabel) {
+            for run in runs.iter_mut().filter(|run| run.label >= first) {
                 let index = run.label.index() - first.index();
                 if adopted[index] == Label::NONE {
                     let (set, count) = (take(&mut sets[index]), self.sets.len());
@@ -136,14 +131,14 @@ impl Frontier {
                 }
                 run.label = adopted[index];
             }
-            Run::join_alike(&mut shard.runs);
+            Run::join_alike(runs);
         }
     }
 
     fn drop_unused_sets(&mut self) {
         let (mut old, mut kept) = (take(&mut self.sets).into_sets(), vec![IdSet::Empty]);
         let mut renamed = vec![Label::NONE; old.len()];
-        for run in self.shards.iter_mut().flat_map(|shard| &mut shard.runs) {
+        for run in self.shards.iter_mut().flat_map(Shard::runs_to_relabel) {
             let label = &mut renamed[run.label.index()];
             if *label == Label::NONE {
                 *label = Label(kept.len() as u32);
@@ -164,7 +159,7 @@ fn merge(
     let (mut labels, mut new_places) = (Labels::new(sets), Vec::new());
     let mut shards = Vec::with_capacity(work.len());
     for (shard, added) in work {
-        let added = added.iter_mut().map(|one| take(&mut one.runs));
+        let added = added.iter_mut().map(|one| take(one.runs_to_relabel()));
         let added = added.fold(Vec::new(), |union, runs| united(union, runs, &mut labels));
         if wants_new_places {
             let mut known = Vec::new();
@@ -175,7 +170,7 @@ fn merge(
         shards.push(take(shard));
     }
     if labels.has_deferred() {
-        let mut runs: Vec<&mut Run> = shards.iter_mut().flat_map(|shard| &mut shard.runs).collect();
+        let mut runs: Vec<&mut Run> = shards.iter_mut().flat_map(Shard::runs_to_relabel).collect();
         labels.settle(&mut runs, |run| &mut run.label);
     }
     (Addition { shards, sets: labels.into_new_sets() }, new_places)
@@ -204,7 +199,11 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{InTurn, overlap::Placed, shard::SHARD_PLACES};
+    use crate::{
+        InTurn,
+        overlap::Placed,
+        shard::{SHARD_PLACES, remove},
+    };
 
     type Model = BTreeMap<u32, BTreeSet<u64>>;
 
@@ -237,8 +236,8 @@ mod tests {
     fn spelt_out(frontier: &Frontier) -> Model {
         let mut model = Model::new();
         for shard in &frontier.shards {
-            assert!(!shard.runs.is_empty());
-            for run in &shard.runs {
+            assert!(shard.run_count() > 0 && shard.run_count() == shard.runs().count());
+            for run in shard.runs() {
                 let members = frontier.sets[run.label].members();
                 for place in run.places() {
                     assert_eq!(place / SHARD_PLACES, shard.number);
@@ -255,14 +254,13 @@ mod tests {
 
         #[test]
         fn a_frontier_behaves_as_one_map(
-            hops in prop::collection::vec((runs(), prop::collection::vec(runs(), 0..3), any::<bool>()), 1..6),
+            hops in prop::collection::vec((runs(), prop::collection::vec(runs(), 0..3), any::<bool>()), 1..12),
             parts in 1..4_usize,
         ) {
             let (helpers, mut frontier, mut model) = (&InTurn { parts }, Frontier::default(), Model::new());
             let places = |runs: &[Run]| runs.iter().flat_map(Run::places).collect::<Vec<_>>();
             for (written, made, is_packed) in hops {
-                let remove = |shards: &mut [Shard]| shards.iter_mut().flat_map(|one| one.remove(&written[..])).collect::<Vec<_>>();
-                let removed = frontier.change_shards(helpers, parts, remove).concat();
+                let removed = frontier.change_shards(helpers, parts, |shards| remove(shards, &written[..])).concat();
                 let expected = places(&written).into_iter().filter(|place| model.remove(place).is_some());
                 prop_assert_eq!(places(&removed), expected.collect::<Vec<_>>());
 
@@ -291,7 +289,7 @@ mod tests {
                 label: labels.push(IdSet::from_range(Range::only(hop.into()))),
             };
             let made = Addition::new(&[run], labels);
-            frontier.change_shards(helpers, 1, |shards| shards[0].remove(&[run][..]));
+            frontier.change_shards(helpers, 1, |shards| remove(shards, &[run][..]));
             frontier.add(vec![made], false, helpers);
             assert!(frontier.sets.len() < 40, "hop {hop}");
         }

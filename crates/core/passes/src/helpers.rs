@@ -1,13 +1,15 @@
 //! Other threads for the steps that a whole query waits for.
 
-use std::{io, sync::Mutex};
+mod threads;
 
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use std::sync::Mutex;
+
+pub use self::threads::Threads;
 
 pub trait Helpers: Sync {
     /// Into how many parts it is worth dividing work that is like merging this many runs.
     fn parts_for(&self, runs: usize) -> usize;
-    /// Calls `work` on this thread and on fewer than `threads` others, and waits for them all.
+    /// Calls `work` on this thread and on fewer than `threads` others, perhaps none, and waits for those calls.
     fn share(&self, threads: usize, work: &(dyn Fn() + Sync));
 }
 
@@ -17,40 +19,7 @@ pub struct InTurn {
     pub parts: usize,
 }
 
-/// Shares work among a fixed number of threads, of which the caller's is one.
-#[derive(Debug)]
-pub struct Threads {
-    others: Option<ThreadPool>,
-}
-
-/// Less work than this takes about as long as waking a thread for it.
-const RUNS_PER_THREAD_MIN: usize = 16_384;
 const PIECES_PER_HELPER: usize = 4;
-
-impl Threads {
-    pub fn new(threads: usize) -> io::Result<Threads> {
-        let builder = ThreadPoolBuilder::new().thread_name(|_| "helper".into());
-        let others = (threads > 1).then(|| builder.num_threads(threads - 1).build());
-        Ok(Threads { others: others.transpose().map_err(io::Error::other)? })
-    }
-}
-
-impl Helpers for Threads {
-    fn parts_for(&self, runs: usize) -> usize {
-        let others = self.others.as_ref().map_or(0, ThreadPool::current_num_threads);
-        (runs / RUNS_PER_THREAD_MIN).clamp(1, others + 1)
-    }
-
-    fn share(&self, threads: usize, work: &(dyn Fn() + Sync)) {
-        let Some(others) = &self.others else { return work() };
-        others.in_place_scope(|scope| {
-            for _ in 1..threads.min(others.current_num_threads() + 1) {
-                scope.spawn(|_| work());
-            }
-            work();
-        });
-    }
-}
 
 impl Helpers for InTurn {
     fn parts_for(&self, _runs: usize) -> usize {
@@ -69,7 +38,7 @@ pub(crate) fn pieces(threads: usize) -> usize {
 }
 
 /// Applies `act` to each item, on at most `threads` threads, and returns the results in order.
-pub(crate) fn map<T: Send, R: Send>(
+pub fn map<T: Send, R: Send>(
     helpers: &dyn Helpers,
     threads: usize,
     items: impl Iterator<Item = T> + Send,

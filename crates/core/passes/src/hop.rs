@@ -10,11 +10,11 @@ use crate::{
     frontier::{Addition, Frontier},
     id_set::IdSet,
     labels::Labels,
-    overlap::{List, overlaps},
+    overlap::{overlaps, reaching_past},
     packing,
     pruning::{Pruning, pack_locations},
     set_table::{Label, SetTable},
-    shard::{Run, Shard},
+    shard::{Run, Shard, remove},
     side::Side,
     stages::{Context, Error},
     sweep::{Route, Sharing, Sweep},
@@ -48,9 +48,6 @@ struct Arrived {
     /// The locations that lead to the summary's own events. In the pruning pass, all the exits.
     kept: Vec<Run>,
 }
-
-/// A run that only passes through costs this much less than one that is merged.
-const RUNS_PASSED_PER_RUN_MERGED: usize = 4;
 
 impl Pass {
     pub fn is_forward(self) -> bool {
@@ -94,6 +91,18 @@ impl<'a> Hop<'a> {
         varint::join([&made, &visited.map(|visited| visited.to_bytes()).unwrap_or_default()])
     }
 
+    /// Whether all that the summary has assumed is true of this pass.
+    pub(crate) fn suits_hub(&self, frontier: &Frontier) -> bool {
+        if self.summary.hub.is_empty() {
+            return true;
+        }
+        let (side, mut has_seeds) =
+            (if self.is_forward() { self.sources() } else { self.sinks() }, false);
+        side.for_each_selected(self.context.seeds, |_, _| has_seeds = true);
+        let is_only_pass = !self.is_pruning() && self.pruning.is_none();
+        is_only_pass && !has_seeds && frontier.suits(&self.summary.hub, self.is_forward())
+    }
+
     /// Returns the arrivals: a packed frontier, or in the pruning pass the last three sections of
     /// a [`Pruning`].
     pub(crate) fn cross(&self, frontier: &mut Frontier, launched: &[u8]) -> Result<Vec<u8>, Error> {
@@ -102,8 +111,7 @@ impl<'a> Hop<'a> {
         let launched = Frontier::unpack(launched, helpers)?;
 
         let touched = self.summary.written.len() + self.near_side().by_place().len();
-        let threads =
-            helpers.parts_for(touched.min(frontier.run_count() / RUNS_PASSED_PER_RUN_MERGED));
+        let threads = helpers.parts_for(touched.min(frontier.run_count()));
         let arrived = frontier.change_shards(helpers, threads, |shards| self.take_arrivals(shards));
         let (seeds, kept): (Vec<_>, Vec<_>) =
             arrived.into_iter().map(|one| (one.seeds, one.kept)).unzip();
@@ -125,12 +133,13 @@ impl<'a> Hop<'a> {
         ]))
     }
 
-    /// The summary's selected sinks, going forward, or else its sources, each with a settled label.
+    /// The summary's selected sinks, going forward, or else its sources, each with a settled label. The arrivals have
+    /// just been unpacked, and so have no holes.
     pub(crate) fn find<'b>(&'b self, arrivals: &'b Frontier) -> (Vec<(Range, Label)>, Labels<'b>) {
         let route = self.route_to_events();
         let mut sweep = self.seeded_sweep(route, &arrivals.sets);
         for shard in &arrivals.shards {
-            overlaps(&shard.runs, self.near_side().by_place(), |places, run, port| {
+            overlaps(shard.runs_and_holes(), self.near_side().by_place(), |places, run, port| {
                 sweep.seed(port.vertices_at(places), run.label);
             });
         }
@@ -156,21 +165,18 @@ impl<'a> Hop<'a> {
                 arrived.seeds.push(Run { start: vertices.start, end: vertices.end, label });
             }
         };
-        let (mut ports, mut written) = (self.near_side().by_place(), &self.summary.written[..]);
-        for shard in shards {
-            // Each search starts where the one before ended.
-            let first = shard.runs[0].start;
-            ports = ports.part(ports.count_before(first)..ports.len());
-            written = &written[written.count_before(first)..];
-            if self.is_forward() {
+        let (mut ports, written) = (self.near_side().by_place(), &self.summary.written[..]);
+        if self.is_forward() {
+            for shard in &mut *shards {
+                ports = reaching_past(ports, shard.places().start);
                 shard.overlaps(ports, &mut arrive);
-                shard.remove(written);
-                self.pruning.inspect(|pruning| _ = shard.remove(pruning.last_uses));
-            } else {
-                overlaps(&shard.remove(written), ports, |places, run, port| {
-                    arrive(places, run.label, port)
-                });
             }
+            remove(shards, written);
+            self.pruning.inspect(|pruning| _ = remove(shards, pruning.last_uses));
+        } else {
+            overlaps(&remove(shards, written), ports, |places, run, port| {
+                arrive(places, run.label, port)
+            });
         }
         arrived
     }
@@ -203,13 +209,14 @@ impl<'a> Hop<'a> {
             true => (self.sources(), &self.summary.inputs),
             false => (self.sinks(), &self.summary.outputs),
         };
-        if self.is_pruning() {
+        let are_alike = self.is_pruning() || self.context.query.ends;
+        if are_alike {
             side.grain = Grain::Event;
         }
         let (mut sweep, mut last_ids, mut label) = (Sweep::new(route, sets), None, Label::NONE);
         side.for_each_seed(self.context.seeds, ports, |vertices, ids| {
             if route.admits_any(vertices.clone()) {
-                let ids = if self.is_pruning() { Range::only(0) } else { ids };
+                let ids = if are_alike { Range::only(0) } else { ids };
                 if last_ids.replace(ids) != Some(ids) {
                     label = sweep.labels.push(IdSet::from_range(ids));
                 }

@@ -17,6 +17,7 @@
 mod frontier;
 mod helpers;
 mod hop;
+mod hubs;
 mod id_set;
 mod labels;
 mod marks;
@@ -37,6 +38,6 @@ mod union_cache;
 mod varint;
 mod visited;
 
-pub use helpers::{Helpers, InTurn, Threads};
+pub use helpers::{Helpers, InTurn, Threads, map as map_on_helpers};
 pub use hop::Pass;
 pub use trail::Leg;

@@ -16,12 +16,13 @@ use crate::{
 };
 
 const COMPRESSION_LEVEL: i32 = 1;
+const UNUSED: Label = Label(u32::MAX);
 /// A frontier has at most one run for each byte of memory, and real ones are far smaller.
 const UNPACKED_BYTES_MAX: u64 = 8 << 30;
 /// No block of a true frame grows more than this, so a few bytes cannot ask for much memory.
 const EXPANSION_MAX: u64 = 1 << 15;
 
-/// Each of `lists` lies after the one before, and all their labels are below `label_count`.
+/// Each of `lists` lies after the one before, and all their labels are below `label_count`. Holes are left out.
 pub(crate) fn pack<'a>(
     lists: &[&[Run]],
     label_count: usize,
@@ -29,15 +30,16 @@ pub(crate) fn pack<'a>(
     helpers: &dyn Helpers,
 ) -> Vec<u8> {
     let count: usize = lists.iter().map(|runs| runs.len()).sum();
-    if count == 0 {
-        return Vec::new();
-    }
-    let (mut renamed, mut used) = (vec![Label::NONE; label_count], Vec::new());
+    let (mut renamed, mut used) = (vec![UNUSED; label_count], Vec::new());
+    renamed[Label::NONE.index()] = Label::NONE;
     for run in lists.iter().copied().flatten() {
-        if renamed[run.label.index()] == Label::NONE {
+        if renamed[run.label.index()] == UNUSED {
             used.push(run.label);
             renamed[run.label.index()] = Label(used.len() as u32);
         }
+    }
+    if used.is_empty() {
+        return Vec::new();
     }
     let threads = helpers.parts_for(count);
     let frames =
@@ -65,7 +67,7 @@ pub(crate) fn decompress(frame: &[u8], bytes_max: u64) -> Option<Vec<u8>> {
 
 impl Frontier {
     pub(crate) fn pack(&self, helpers: &dyn Helpers) -> Vec<u8> {
-        let lists = Vec::from_iter(self.shards.iter().map(|shard| &shard.runs[..]));
+        let lists = Vec::from_iter(self.shards.iter().map(Shard::runs_and_holes));
         pack(&lists, self.sets.len(), &|label| &self.sets[label], helpers)
     }
 
@@ -110,10 +112,10 @@ fn unpack(mut bytes: &[u8], helpers: &dyn Helpers) -> Option<Frontier> {
             Contents::Runs(more, labels) if labels <= sets.len() => {
                 let mut more = more.into_iter();
                 // A shard may begin in one frame and end in the next.
-                if let Some(Shard { runs, .. }) = more.next() {
-                    let end =
-                        shards.last().and_then(|last| last.runs.last()).map_or(0, |run| run.end);
-                    (end <= runs[0].start).then(|| Shard::extend(&mut shards, &runs))?;
+                if let Some(first) = more.next() {
+                    let last = shards.last().and_then(|last| last.runs_and_holes().last());
+                    let (runs, end) = (first.runs_and_holes(), last.map_or(0, |run| run.end));
+                    (end <= runs[0].start).then(|| Shard::extend(&mut shards, runs))?;
                 }
                 shards.extend(more);
             }

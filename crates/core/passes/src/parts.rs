@@ -62,26 +62,49 @@ pub(crate) fn transpose(found: &[(Range, Label)], labels: &Labels<'_>) -> Vec<u8
         }
     }
     let (mut part, mut written_to) = (Vec::new(), 0);
-    for (index, mut group) in groups.into_iter().enumerate() {
-        let Some(last) = group.pending else { continue };
-        put_range(&mut group.bytes, &mut group.written_to, last);
-        put_range(
-            &mut part,
-            &mut written_to,
-            Range { first: cuts[index], last: cuts[index + 1] - 1 },
-        );
-        varint::put_section(&mut part, &group.bytes);
+    for (index, group) in groups.into_iter().enumerate().filter(|it| it.1.pending.is_some()) {
+        let sinks = Range { first: cuts[index], last: cuts[index + 1] - 1 };
+        put_group(&mut part, &mut written_to, sinks, group);
     }
     part
 }
 
 /// `parts` are in the order of the run.
 pub(crate) fn merge(parts: &[&[u8]], rows: &mut sets::Writer<impl Write>) -> Result<(), Error> {
+    for_each_group(parts, |sinks, lists| {
+        let mut is_sound = true;
+        rows.listed_rows(sinks, |row| {
+            for list in lists {
+                is_sound &= for_each_range(list, |run| row.push(run)).is_some();
+            }
+        })?;
+        is_sound.then_some(()).ok_or(Error::Malformed)
+    })
+}
+
+pub(crate) fn join(parts: &[&[u8]]) -> Result<Vec<u8>, Error> {
+    let (mut part, mut written_to) = (Vec::new(), 0);
+    for_each_group(parts, |sinks, lists| {
+        let mut group = RangeList::default();
+        for list in lists {
+            for_each_range(list, |run| group.push(run)).ok_or(Error::Malformed)?;
+        }
+        put_group(&mut part, &mut written_to, sinks, group);
+        Ok(())
+    })?;
+    Ok(part)
+}
+
+/// Visits each range of sinks that have the same sources, with those that each part gives them.
+fn for_each_group(
+    parts: &[&[u8]],
+    mut visit: impl FnMut(Range, &[&[u8]]) -> Result<(), Error>,
+) -> Result<(), Error> {
     let mut readers: Vec<_> =
         parts.iter().map(|rest| Reader { rest, sinks: Range::only(0), sources: &[] }).collect();
     // Each part is waiting for its group's first sink, or is active until the group's last.
     let (mut waiting, mut active) = (BinaryHeap::new(), BTreeMap::new());
-    let (mut finished, mut sink) = (Vec::from_iter(0..parts.len()), 0);
+    let (mut finished, mut sink, mut lists) = (Vec::from_iter(0..parts.len()), 0, Vec::new());
     loop {
         for index in finished.drain(..) {
             active.remove(&index);
@@ -101,15 +124,9 @@ pub(crate) fn merge(parts: &[&[u8]], rows: &mut sets::Writer<impl Write>) -> Res
         }
         let before_next = waiting.peek().map_or(u64::MAX, |next| next.0.0 - 1);
         let last = active.values().copied().fold(before_next, u64::min);
-        let mut is_sound = true;
-        rows.listed_rows(Range { first: sink, last }, |row| {
-            for &index in active.keys() {
-                is_sound &= for_each_range(readers[index].sources, |run| row.push(run)).is_some();
-            }
-        })?;
-        if !is_sound {
-            return Err(Error::Malformed);
-        }
+        lists.clear();
+        lists.extend(active.keys().map(|&index| readers[index].sources));
+        visit(Range { first: sink, last }, &lists)?;
         finished.extend(active.iter().filter(|(_, end)| **end == last).map(|(index, _)| index));
         sink = last + 1;
     }
@@ -134,6 +151,14 @@ impl Reader<'_> {
         self.sources = varint::take_section(&mut self.rest)?;
         Some(())
     }
+}
+
+fn put_group(part: &mut Vec<u8>, written_to: &mut u64, sinks: Range, mut sources: RangeList) {
+    if let Some(last) = sources.pending {
+        put_range(&mut sources.bytes, &mut sources.written_to, last);
+    }
+    put_range(part, written_to, sinks);
+    varint::put_section(part, &sources.bytes);
 }
 
 #[inline]

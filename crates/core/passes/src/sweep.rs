@@ -50,6 +50,8 @@ pub(crate) struct Sharing<'a> {
 
 /// Looking up the ports of one block costs about as much as scanning this many ports in order.
 const BLOCK_COST_IN_PORTS: usize = 32;
+/// And searching for the port of one vertex, as much as scanning this many.
+const VERTEX_COST_IN_PORTS: usize = 8;
 /// A vertex with this many edges is worth a long look at what its label includes.
 const BROADCAST_EDGES_MIN: usize = 8;
 
@@ -190,10 +192,17 @@ impl<'a> Sweep<'a> {
     fn reached_ports(&self) -> Vec<Port> {
         let is_reached = |port: &Port| self.reached_of(port).1 != 0;
         let (all, mut reached) = (self.route.ports.by_place(), Vec::new());
-        if self.blocks_with_ports.len() * BLOCK_COST_IN_PORTS > all.len() {
+        let is_backward = !self.route.ascending;
+        let cost = |&block: &u32| match is_backward {
+            true => self.marks.block(block).reached.count_ones() as usize * VERTEX_COST_IN_PORTS,
+            false => BLOCK_COST_IN_PORTS,
+        };
+        if self.blocks_with_ports.iter().map(cost).sum::<usize>() > all.len() {
             // Unlike `collect`, this runs as one tight loop for each chunk of ports.
             all.iter().filter(is_reached).for_each(|port| reached.push(port));
             return reached;
+        } else if is_backward {
+            return self.search_ports();
         }
         // In separate loops, the reads of many ports can wait for memory at once.
         let mut indexes = Vec::new();
@@ -202,6 +211,25 @@ impl<'a> Sweep<'a> {
             .for_each(|&block| indexes.extend(self.route.ports.in_block(block)));
         reached.extend(all.gather(&indexes).filter(is_reached));
         reached.sort_unstable_by_key(|port| port.places().start);
+        reached
+    }
+
+    /// A backward sweep ends at entries or at inputs, whose vertices ascend with their places.
+    fn search_ports(&self) -> Vec<Port> {
+        let (mut rest, mut reached) = (self.route.ports.by_place(), Vec::new());
+        let mut done = 0;
+        for &block in self.blocks_with_ports.iter().rev() {
+            for vertex in ones(self.marks.block(block).reached).map(|bit| block * BLOCK + bit) {
+                if vertex < done {
+                    continue;
+                }
+                rest = rest.part(rest.count_before_vertex(vertex)..rest.len());
+                if let Some(port) = rest.iter().next().filter(|port| port.vertex.0 <= vertex) {
+                    done = port.vertices().end;
+                    reached.push(port);
+                }
+            }
+        }
         reached
     }
 

@@ -1,6 +1,7 @@
 //! Every plan of passes gives the oracle's answer, on random programs, queries and cuts.
 
 mod common;
+mod ends;
 
 use contrail_machine::{InstructionCount, Memory, Span};
 use contrail_passes::{
@@ -51,6 +52,9 @@ fn check(seed: u64, instructions: u64, longest_stride: u64, helpers: &dyn Helper
             let text = answer(context(&query, helpers), plan, seeds, &summaries, random);
             assert!(text == expected, "seed {seed}, {plan:?}: {}", query.to_json());
         }
+        ends::check_ends(&query, &expected, |query, pass| {
+            answer(context(query, helpers), &[pass], seeds, &summaries, random)
+        });
     }
 }
 

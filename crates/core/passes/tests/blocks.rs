@@ -1,6 +1,7 @@
 //! Passes over blocks give the oracle's answer, on random programs, queries and cuts.
 
 mod common;
+mod ends;
 
 use contrail_machine::{Event, InstructionCount, Memory, Span};
 use contrail_passes::{
@@ -51,6 +52,11 @@ fn check(seed: u64, instructions: u64, longest_stride: u64) {
             let text = answer(&context, &epochs, random.random_range(1..=4));
             assert!(text == expected, "seed {seed}, {pass:?}: {}", query.to_json());
         }
+        ends::check_ends(&query, &expected, |query, pass| {
+            let seeds = seeds[usize::from(pass.is_forward())];
+            let context = Context { pass, seeds, ..context(query, &helpers) };
+            answer(&context, &epochs, random.random_range(1..=4))
+        });
     }
 }
 

@@ -10,7 +10,7 @@ use contrail_summary::Summary;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EpochInput, Job, LinkOutcome, Work, blocks,
+    EpochInput, Job, LinkOutcome, Stage, Work, blocks, hubs,
     link::{self, saved},
     parts::PartWriter,
     passes, read, read_manifest,
@@ -22,15 +22,17 @@ pub trait Host {
     fn open(&self, file: Stored) -> Result<Bytes, TaskError>;
     /// The same for a summary, of which a task may read only a little.
     fn open_summary(&self, file: Stored) -> Result<Summary, TaskError>;
+    /// A host may open them side by side.
+    fn open_summaries(&self, files: &[Stored]) -> Result<Vec<Summary>, TaskError> {
+        files.iter().map(|&file| self.open_summary(file)).collect()
+    }
     /// Says which summaries are about to be opened.
     fn expect_summaries(&self, _files: &[Stored]) {}
     /// What [`bundle::cut`] gives for the file. It need not be checked.
     fn open_item(&self, file: Stored, index: u32) -> Result<Bytes, TaskError>;
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()>;
-    /// For an output that is among the [objects](Host::objects).
-    fn emit_saved(&self, kind: OutputKind, saved: Saved);
-    /// A larger output becomes a file.
-    fn inline_bytes_max(&self, kind: OutputKind) -> usize;
+    /// For a result that is among the [objects](Host::objects).
+    fn emit_saved(&self, saved: Saved);
     /// The recording's linked graphs.
     fn objects(&self) -> &dyn Objects;
     /// What [`read_manifest`] gives. A manifest is named by its hash, so a host may keep it for later tasks.
@@ -93,10 +95,14 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), WorkError>
         | Work::Inspect { .. }
         | Work::Follow { .. }
         | Work::Scouting { .. }
+        | Work::TryHubs
         | Work::Sweep { .. } => {
             unreachable!("the caller runs the guest")
         }
-        Work::Epochs { stage, epochs, carried, .. } if !job.is_link() => {
+        Work::Epochs { stage, epochs, .. } if job.series.hubs.is_some() => {
+            hubs::execute_stage(job, *stage, epochs, &mut text, host)?;
+        }
+        Work::Epochs { stage, epochs, carried, .. } if *stage != Stage::Prepare => {
             passes::execute_stage(job, *stage, epochs, carried.as_ref(), &mut text, host)?;
         }
         Work::Merge { sources } => stages::merge(&slices(&open_all(sources, host)?), &mut text)?,
@@ -105,9 +111,11 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), WorkError>
         Work::Read { part, positions } => {
             read::answer_range(job, *part, positions.clone(), &mut text, host)?
         }
-        Work::Epochs { .. } | Work::Save { .. } | Work::Finish { .. } | Work::GiveUp { .. } => {
-            link::execute(job, work, host)?
-        }
+        Work::Epochs { .. }
+        | Work::Copy { .. }
+        | Work::Save { .. }
+        | Work::Wave { .. }
+        | Work::GiveUp { .. } => link::execute(job, work, host)?,
     }
     Ok(text.emit()?)
 }
@@ -126,22 +134,31 @@ pub(crate) fn open(blob: &Blob, host: &dyn Host) -> Result<Bytes, WorkError> {
             Ok(bundle::check(&host.open_item(file, index)?, index)
                 .ok_or(TaskError::Missing(file))?)
         }
-        &Blob::Saved(saved, item) => Ok(saved::read(&[(saved, item)], host.objects())?.remove(0)),
+        &Blob::Saved(saved, Some(item)) => {
+            Ok(saved::read(&[(saved, item)], host.objects())?.remove(0))
+        }
+        Blob::Saved(_, None) => Err(malformed()),
     }
 }
 
 /// Those that are in the store are asked for together.
 pub(crate) fn open_all(blobs: &[Blob], host: &dyn Host) -> Result<Vec<Bytes>, WorkError> {
     let wanted = blobs.iter().filter_map(|blob| match *blob {
-        Blob::Saved(saved, item) => Some((saved, item)),
+        Blob::Saved(saved, item) => Some((saved, item?)),
         _ => None,
     });
     let mut read = saved::read(&Vec::from_iter(wanted), host.objects())?.into_iter();
     let open = |blob: &Blob| match blob {
-        Blob::Saved(..) => Ok(read.next().expect("each has been read")),
+        Blob::Saved(_, Some(_)) => Ok(read.next().expect("each has been read")),
         _ => open(blob, host),
     };
     blobs.iter().map(open).collect()
+}
+
+/// Among how many threads it is worth sharing the mapping, or the unmapping, of files of so many bytes.
+pub fn threads_to_map(bytes: u64, helpers: &dyn Helpers) -> usize {
+    const BYTES_PER_RUN_MERGED: u64 = 1 << 10;
+    helpers.parts_for((bytes / BYTES_PER_RUN_MERGED) as usize)
 }
 
 pub(crate) fn slices(blobs: &[Bytes]) -> Vec<&[u8]> {

@@ -8,7 +8,7 @@ use contrail_scheduler::{Class, Direction, JobSpec, Layout, Queue, Series, UserI
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Scouting, Stage, encode,
+    Backlog, Hubs, Scouting, Stage, encode,
     tuning::{INSTRUCTIONS_PER_SHARD, INTERACTIVE_EVENTS_MAX, NARROW_IDENTITIES_MAX, SHARDS_MAX},
 };
 
@@ -23,12 +23,15 @@ pub struct Job {
     pub method: Method,
     /// If that is possible, the planner may have scouts answer in place of the method's stages.
     pub scouting: Scouting,
+    pub hubs: Hubs,
     /// See [`JobSpec`] for these four.
     pub attempt: u32,
 
     pub is_suspect: bool,
 
     pub is_unasked: bool,
+    /// See [`JobSpec::is_senior`].
+    pub is_senior: bool,
     pub user: UserId,
     /// A narrow query streams blocks if its summaries would take more than this, or than the disks have.
     pub summary_bytes_max: u64,
@@ -64,8 +67,9 @@ pub enum Method {
     /// Holds the place of a read of about so many parts, whose graph is still to come. It is judged and charged as
     /// that read, but runs nothing and never ends.
     AwaitGraph { parts: usize },
-    /// Makes the linked graph, or gives up if its pruned epochs would pass `bytes_max`.
-    Link { bytes_max: u64, shards: usize },
+    /// Makes the linked graph, or gives up if its prepared epochs would pass `bytes_max`. With a backlog it extends a stream's
+    /// graph instead, and fails in that case.
+    Link { bytes_max: u64, shards: usize, wave_instructions: u64, backlog: Option<Box<Backlog>> },
     /// Adds to the graph of a stream, with one task for each request as in an inspection. Each task starts with
     /// `memory_bytes`, and may store `bytes_max`. It ends once it has caught up, so a waiting follower holds no core.
     Follow { duty: Duty, requests: Vec<Bytes>, memory_bytes: u64, bytes_max: u64 },
@@ -77,13 +81,20 @@ pub enum Method {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Duty {
     Follow,
-    PrepareAhead,
     MergeVolumes,
 }
 
 impl Job {
     /// Answers by the query's own passes. `None` if no source comes before a sink.
-    pub fn query(series: Series, layout: Layout, query: Query, ends: [Extent; 2]) -> Option<Job> {
+    ///
+    /// The ends of a wide query take this job, and then [another](Job::pass_to_sinks). Those of a narrow one are
+    /// taken from its rows, so its job does not ask for them.
+    pub fn query(
+        series: Series,
+        layout: Layout,
+        mut query: Query,
+        ends: [Extent; 2],
+    ) -> Option<Job> {
         let [sources, sinks] = ends;
         let span = Span { start: sources.span.start, end: sinks.span.end };
         let [source_ids, sink_ids] = ends.map(|extent| match query.grain {
@@ -91,7 +102,10 @@ impl Job {
             Grain::Event => extent.events,
         });
         let is_wide = source_ids.min(sink_ids) > NARROW_IDENTITIES_MAX;
+        query.ends &= is_wide;
+        let seed_count = if query.ends { 1 } else { source_ids.min(sink_ids) };
         let method = match (is_wide, sink_ids <= source_ids) {
+            _ if query.ends => Method::Backward,
             (true, _) => Method::PruneThenForward,
             (false, true) => Method::Backward,
             (false, false) => Method::Forward,
@@ -106,16 +120,49 @@ impl Job {
         };
         let (sources, sinks) = (sources.span, sinks.span);
         let job = Job::new((series, layout), query, method, [sources, sinks], best_class);
-        (!span.is_empty()).then_some(Job { seed_count: source_ids.min(sink_ids), ..job })
+        (!span.is_empty()).then_some(Job { seed_count, ..job })
+    }
+
+    /// What follows a job that finds which sources take part.
+    pub fn pass_to_sinks(&self) -> Option<Job> {
+        let finds_sources = self.query.ends && self.method == Method::Backward;
+        finds_sources.then(|| Job { method: Method::Forward, ..self.clone() })
     }
 
     pub fn link(series: Series, layout: Layout, bytes_max: u64) -> Job {
         let run = Span { start: layout.start, end: layout.instructions };
+        Job::of_waves((series, layout), run, bytes_max, None)
+    }
+
+    /// Links `span` of a stream, which must begin where the backlog's tip ends, and must not be empty.
+    pub fn of_backlog(
+        (series, layout): (Series, Layout),
+        span: Span,
+        bytes_max: u64,
+        backlog: Backlog,
+    ) -> Job {
+        let job = Job::of_waves((series, layout), span, bytes_max, Some(Box::new(backlog)));
+        Job { graph: series.run, is_unasked: true, ..job }
+    }
+
+    /// The same link, in waves that each take epochs until they have this many instructions.
+    pub fn in_waves_of(mut self, instructions: u64) -> Job {
+        if let Method::Link { wave_instructions, .. } = &mut self.method {
+            *wave_instructions = instructions.clamp(1, (*wave_instructions).max(1));
+        }
+        self
+    }
+
+    fn of_waves(
+        (series, layout): (Series, Layout),
+        span: Span,
+        bytes_max: u64,
+        backlog: Option<Box<Backlog>>,
+    ) -> Job {
         let query = Query { policy: series.policy, ..Query::default() };
-        let shards = (run.len() / INSTRUCTIONS_PER_SHARD).clamp(2, SHARDS_MAX) as usize;
-        let method = Method::Link { bytes_max, shards };
-        let best_class = Class::Background;
-        Job::new((series, layout), query, method, [run; 2], best_class)
+        let shards = (span.len() / INSTRUCTIONS_PER_SHARD).clamp(2, SHARDS_MAX) as usize;
+        let method = Method::Link { bytes_max, shards, wave_instructions: span.len(), backlog };
+        Job::new((series, layout), query, method, [span; 2], Class::Background)
     }
 
     /// For a [`Method::Follow`] that covers about `span`. It gives way to every query.
@@ -157,9 +204,11 @@ impl Job {
             query,
             method,
             scouting: Scouting::TooWide,
+            hubs: Hubs::Off,
             attempt,
             is_suspect,
             is_unasked,
+            is_senior: false,
             user,
             summary_bytes_max: u64::MAX,
             seed_count: 0,
@@ -187,17 +236,19 @@ impl Job {
                 _ if self.replayed_by_read().is_some() => Queue::Inspections,
                 Method::Read { .. } | Method::AwaitGraph { .. } => Queue::Reads,
                 Method::Inspect { .. } => Queue::Inspections,
-                Method::Follow { .. } => Queue::Followers,
+                Method::Follow { .. } | Method::Link { backlog: Some(_), .. } => Queue::Followers,
                 _ => Queue::Passes,
             },
             best_class: self.best_class,
             independent_tasks: self.independent_tasks(),
             is_suspect: self.is_suspect,
             is_unasked: self.is_unasked,
+            is_senior: self.is_senior,
             is_joint: self.is_link(),
             is_resident: matches!(self.method, Method::Follow { duty: Duty::Follow, .. }),
             is_placeholder: matches!(self.method, Method::AwaitGraph { .. }),
-            takes_turns: self.method == Method::PruneThenForward,
+            takes_turns: self.method == Method::PruneThenForward
+                || self.query.ends && !self.reads_graph(),
         }
     }
 
@@ -238,8 +289,13 @@ impl Job {
         }
     }
 
+    /// Whether it links a finished run, and so may publish that run's graph.
     pub fn is_link(&self) -> bool {
-        matches!(self.method, Method::Link { .. })
+        matches!(self.method, Method::Link { backlog: None, .. })
+    }
+
+    pub(crate) fn backlog(&self) -> Option<&Backlog> {
+        if let Method::Link { backlog, .. } = &self.method { backlog.as_deref() } else { None }
     }
 
     /// The most that it may add to a graph. `None` if it may only read.
@@ -250,21 +306,9 @@ impl Job {
         }
     }
 
-    /// The final steps of a link.
-    pub(crate) fn finish(&self) -> contrail_graph::link::Finish {
-        contrail_graph::link::Finish::new(Default::default(), self.shards())
-            .for_run_of(self.span().len())
-    }
-
-    /// Into how many shares its sharded stages divide the guest's memory.
+    /// Into how many shares its waves divide the guest's memory.
     pub(crate) fn shards(&self) -> usize {
         if let Method::Link { shards, .. } = self.method { shards } else { 0 }
-    }
-
-    /// The names of transfers cannot be divided. They need no summary and are larger than what an epoch adds to
-    /// them, so they too stay on one node.
-    pub(crate) fn shards_of(&self, stage: Stage) -> usize {
-        if stage == Stage::NameTransfers { 1 } else { self.shards() }
     }
 
     /// In the order in which they are done at one epoch.
@@ -280,17 +324,7 @@ impl Job {
                 Carry(Pass::Forward),
                 Rows,
             ],
-            Method::Link { .. } => &[
-                Extract,
-                MarkLive,
-                GatherMarks,
-                MarkTransfers,
-                DropDead,
-                NameTransfers,
-                NameExits,
-                NameEntries,
-                WriteSegment,
-            ],
+            Method::Link { .. } => &[Prepare],
             Method::Read { .. }
             | Method::AwaitGraph { .. }
             | Method::Inspect { .. }
@@ -312,6 +346,7 @@ impl Job {
     pub(crate) fn can_use_blocks(&self) -> bool {
         matches!(self.method, Method::Backward | Method::Forward)
             && self.seed_count <= STRANDS_MAX as u64
+            && self.series.hubs.is_none()
     }
 
     /// The way in which it would cross blocks.

@@ -7,7 +7,8 @@
 //! | `passes` | a query's own passes over summaries |
 //! | `scouts`, `blocks` | the two other ways to answer a narrow query without a graph |
 //! | `query` | chooses among those three, and forwards to them |
-//! | `link` | makes a graph. It shares `table` with `passes` |
+//! | `hubs` | moves a dense flow to summaries that are far smaller, and mends their misses |
+//! | `link` | makes a graph, or extends one, in waves. It shares `table` with `passes` |
 //! | `independent` | tasks that need nothing of each other: those of `read`, of `stream`, and inspections |
 //!
 //! A new method needs a variant of [`Method`], an arm in [`make_plan`], and a variant of [`Work`] for each kind of task.
@@ -15,6 +16,7 @@
 
 mod blocks;
 mod execute;
+mod hubs;
 mod independent;
 mod job;
 mod link;
@@ -40,9 +42,10 @@ pub use contrail_passes::{
     streaming::{STRANDS_MAX, Sweeper},
 };
 use contrail_scheduler::{JobSpec, Plan};
-pub use execute::{Host, OutputKind, WorkError, execute};
+pub use execute::{Host, OutputKind, WorkError, execute, threads_to_map};
+pub use hubs::{Guest, HubKeeper, Hubs, execute_with_guest};
 pub use job::{Duty, Extent, Job, Method};
-pub use link::{LINK_SAVES, LinkOutcome, SAVED_FOLDER};
+pub use link::{Backlog, LINK_SAVES, LinkOutcome, SAVED_FOLDER, WaveStep};
 pub use outputs::DueOutputs;
 pub use query::{Choice, PlanStatus};
 pub use read::{answer_question, read_manifest};

@@ -21,6 +21,12 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
+    /// It is done if it has blobs, and none of them is a file.
+    pub(crate) fn of_lasting_blobs(blobs: Option<Vec<Blob>>) -> Slot {
+        let blobs = blobs.filter(|blobs| blobs.iter().all(|blob| blob.stored().is_none()));
+        Slot { is_done: blobs.is_some(), blobs: blobs.unwrap_or_default(), ..Slot::default() }
+    }
+
     pub(crate) fn has_begun(&self) -> bool {
         self.is_done || self.task.is_some()
     }

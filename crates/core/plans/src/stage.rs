@@ -17,16 +17,8 @@ pub enum Stage {
     Rows,
     /// Finds the epoch's own sources for every row.
     Sources,
-    /// The remaining nine are the stages of `contrail_graph::link`.
-    Extract,
-    MarkLive,
-    GatherMarks,
-    MarkTransfers,
-    DropDead,
-    NameTransfers,
-    NameExits,
-    NameEntries,
-    WriteSegment,
+    /// Keeps all that a link's wave needs of the summary.
+    Prepare,
 }
 
 /// All that a table needs to know of a stage.
@@ -48,12 +40,8 @@ pub(crate) enum Tasks {
     Single,
     /// Short neighbouring epochs share one.
     Grouped,
-    /// The same for a short step that a scan waits for, and that must not queue behind the long ones.
-    Urgent,
     /// One *visit* to each worker's neighbouring epochs, which hands a blob to the next.
     Chain,
-    /// Each shard scans the whole run in a few long tasks, which fetch what they need of each epoch.
-    Sharded,
 }
 
 impl Stage {
@@ -80,17 +68,7 @@ impl Stage {
             }
             Rows => row(9, "rows", Single, Forward, &[Carry(Pass::Forward), PRUNING]),
             Sources => row(10, "sources", Grouped, Back, &[Carry(Pass::Backward)]),
-            Extract => row(11, "extract", Grouped, Back, &[]),
-            MarkLive => row(12, "mark live", Sharded, Back, &[Extract]),
-            GatherMarks => row(13, "gather marks", Urgent, Back, &[MarkLive]),
-            MarkTransfers => row(14, "mark transfers", Chain, Back, &[GatherMarks]),
-            DropDead => row(15, "drop dead", Single, Back, &[GatherMarks, MarkTransfers]),
-            NameTransfers => row(16, "name transfers", Sharded, Forward, &[DropDead]),
-            NameExits => row(17, "name exits", Urgent, Forward, &[DropDead, NameTransfers]),
-            NameEntries => row(18, "name entries", Sharded, Forward, &[NameExits]),
-            WriteSegment => {
-                row(19, "write segment", Single, Forward, &[DropDead, NameTransfers, NameEntries])
-            }
+            Prepare => row(11, "prepare", Single, Forward, &[]),
         }
     }
 
@@ -108,24 +86,6 @@ impl Stage {
 
     /// A serial stage takes a blob from each epoch to the next. The others need no neighbour.
     pub(crate) fn is_serial(self) -> bool {
-        matches!(self.shape().tasks, Tasks::Chain | Tasks::Sharded)
-    }
-
-    pub(crate) fn is_sharded(self) -> bool {
-        self.shape().tasks == Tasks::Sharded
-    }
-
-    /// The items that it reads of `input`'s bundle, if that has one for a chain and one for the rest.
-    pub(crate) fn items_of(self, input: Stage) -> Option<&'static [usize]> {
-        matches!(input, Stage::GatherMarks | Stage::DropDead).then_some(match self {
-            Stage::MarkTransfers => &[0],
-            Stage::WriteSegment => &[0, 1],
-            _ => &[1],
-        })
-    }
-
-    pub(crate) fn reads_summary(self) -> bool {
-        use Stage::*;
-        !matches!(self, MarkLive | NameTransfers | NameExits | NameEntries | WriteSegment)
+        self.shape().tasks == Tasks::Chain
     }
 }

@@ -2,17 +2,18 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use contrail_graph::link::FinishStep;
+use contrail_graph::link::Wave;
 use contrail_machine::Span;
 use contrail_scheduler::{
     Account, Blob, Direction, Failure, Footprint, Home, Profile, ReplayOrder, Stored, TaskKind,
     TaskSpec, tuning::RESERVATION_MIN,
 };
+use contrail_scout::Reason;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Duty, Job, Method, PassPosition, ScoutStep, Stage, encode,
-    tuning::{QUESTION_INSTRUCTIONS_PER_BYTE, SCOUT_BYTES},
+    Duty, Job, Method, PassPosition, ScoutStep, Stage, WaveStep, encode,
+    tuning::{LEAD_BYTES, QUESTION_INSTRUCTIONS_PER_BYTE, SCOUT_BYTES, SCOUT_BYTES_MIN},
 };
 
 pub type Grant = contrail_scheduler::Grant<Job, Task>;
@@ -27,14 +28,16 @@ pub struct Task {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Work {
     Replay(ReplayOrder),
-    /// Makes one output for each epoch, or text. A serial stage starts from `carried`. A sharded stage puts all its outputs
-    /// in one bundle. A backward visit may go on to find the sources of its first epochs. Writing a segment makes a note.
-    /// If it `saves`, what would be a file goes to the store.
+    /// Makes one output for each epoch, or text. A serial stage starts from `carried`. A backward visit may go on to find the
+    /// sources of its first epochs.
     Epochs {
         stage: Stage,
         epochs: Vec<EpochInput>,
         carried: Option<Blob>,
-        saves: bool,
+    },
+    /// Makes a result with the bytes of each of a link's files.
+    Copy {
+        files: Vec<Blob>,
     },
     /// Copies a link's files to the store, and makes a result for each.
     Save {
@@ -58,6 +61,8 @@ pub enum Work {
         step: ScoutStep,
         inputs: Vec<Blob>,
     },
+    /// Makes a note of whether the query's flow has a hub.
+    TryHubs,
     /// Does one of the job's requests for a stream.
     Follow {
         duty: Duty,
@@ -78,11 +83,12 @@ pub enum Work {
     Assemble {
         findings: Vec<Blob>,
     },
-    /// One of the steps that index a link's segments, or the last, which makes the graph usable.
-    Finish {
-        step: FinishStep,
+    /// One step of a link's wave over so many instructions.
+    Wave {
+        wave: Box<Wave>,
+        instructions: u64,
+        step: WaveStep,
         inputs: Vec<Blob>,
-        saves: bool,
     },
     /// Stores the verdict that the graph would be too large.
     GiveUp {
@@ -103,13 +109,22 @@ pub struct EpochInput {
 
 /// The kinds of the tasks that are no [stage](Stage::kind).
 pub(crate) const LOGGING: TaskKind = TaskKind(0);
-const SAVING: TaskKind = TaskKind(1);
+pub(crate) const SAVING: TaskKind = TaskKind(1);
 pub(crate) const OTHER_WORK: TaskKind = TaskKind(2);
+pub(crate) const TRYING_HUBS: TaskKind = TaskKind(u8::MAX);
 
 /// Decodes the payloads. That fails only if the task's planner is faulty.
 pub fn decode_grant(grant: contrail_scheduler::Grant) -> Result<Grant, Failure> {
-    let contrail_scheduler::Grant { id, job_id, job, task, executor, memory_bytes, threads } =
-        grant;
+    let contrail_scheduler::Grant {
+        id,
+        job_id,
+        job,
+        task,
+        executor,
+        memory_bytes,
+        threads,
+        read_level,
+    } = grant;
     let malformed = |error| Failure::Crashed(format!("a task's order is malformed: {error}"));
     let job = Arc::new(postcard::from_bytes(&job.payload).map_err(malformed)?);
     let mut work = match &task.replay {
@@ -118,7 +133,7 @@ pub fn decode_grant(grant: contrail_scheduler::Grant) -> Result<Grant, Failure> 
     };
     work.carried_mut().into_iter().for_each(|carried| carried.clone_from(&task.carried));
     let task = Arc::new(Task { work, memory_bytes_min: task.memory_bytes_min });
-    Ok(Grant { id, job_id, job, task, executor, memory_bytes, threads })
+    Ok(Grant { id, job_id, job, task, executor, memory_bytes, threads, read_level })
 }
 
 impl Work {
@@ -142,28 +157,25 @@ impl Work {
     /// Whether it may read or write a graph.
     pub fn uses_graph(&self) -> bool {
         match self {
-            Work::Epochs { stage, saves, .. } => *saves || *stage == Stage::WriteSegment,
-            Work::Replay { .. } | Work::Merge { .. } => false,
+            Work::Wave { step, inputs, .. } => {
+                step.uses_graph() || inputs.iter().any(|blob| matches!(blob, Blob::Saved(..)))
+            }
+            Work::Copy { .. } => false,
+            Work::Replay { .. } | Work::Epochs { .. } | Work::Merge { .. } | Work::TryHubs => false,
             Work::Sweep { .. } | Work::SavePass { .. } | Work::Assemble { .. } => false,
             _ => true,
         }
-    }
-
-    /// Whether its large outputs go to the store.
-    pub fn saves(&self) -> bool {
-        matches!(
-            self,
-            Work::Epochs { saves: true, .. } | Work::Finish { saves: true, .. } | Work::Save { .. }
-        )
     }
 
     pub fn name(&self) -> &'static str {
         match self {
             Work::Replay { .. } => "replay",
             Work::Epochs { stage, .. } => stage.name(),
+            Work::Copy { .. } => "copy",
             Work::Save { .. } => "save",
             Work::Merge { .. } | Work::Assemble { .. } => "merge",
             Work::Sweep { .. } => "sweep",
+            Work::TryHubs => "try hubs",
             Work::SavePass { .. } => "save pass",
             Work::Read { .. } => "read graph",
             Work::Inspect { .. } => "inspect",
@@ -171,9 +183,8 @@ impl Work {
             Work::Scouting { step: ScoutStep::Cross { .. }, .. } => "cross",
             Work::Scouting { step: ScoutStep::Conclude, .. } => "merge",
             Work::Follow { duty: Duty::Follow, .. } => "follow",
-            Work::Follow { duty: Duty::PrepareAhead, .. } => "prepare ahead",
             Work::Follow { duty: Duty::MergeVolumes, .. } => "merge volumes",
-            Work::Finish { step, .. } => step.name(),
+            Work::Wave { step, .. } => step.name(),
             Work::GiveUp { .. } => "give up",
         }
     }
@@ -183,6 +194,7 @@ impl Work {
         match self {
             Work::Replay(ReplayOrder { span, .. }) | Work::Sweep { span, .. } => Some(*span),
             Work::Scouting { step: ScoutStep::Scout(order), .. } => Some(order.span),
+            Work::Wave { step, .. } => step.epoch(),
             Work::Epochs { epochs, .. } => {
                 let start = epochs.iter().map(|epoch| epoch.span.start).min()?;
                 Some(Span { start, end: epochs.iter().map(|epoch| epoch.span.end).max()? })
@@ -200,13 +212,15 @@ impl Work {
             Work::Merge { sources: blobs }
             | Work::SavePass { findings: blobs, .. }
             | Work::Assemble { findings: blobs }
+            | Work::Copy { files: blobs }
             | Work::Save { files: blobs }
             | Work::Scouting { inputs: blobs, .. }
-            | Work::Finish { inputs: blobs, .. } => (&[], blobs),
+            | Work::Wave { inputs: blobs, .. } => (&[], blobs),
             Work::Replay { .. }
             | Work::Read { .. }
             | Work::Inspect { .. }
             | Work::Follow { .. }
+            | Work::TryHubs
             | Work::GiveUp { .. } => (&[], &[]),
         };
         let frontier =
@@ -251,14 +265,22 @@ impl Work {
         match (&job.method, job.replayed_by_read()) {
             (&Method::Follow { memory_bytes, .. }, _) => memory_bytes,
             (_, Some(logged)) => beside_guest(logged.len() / QUESTION_INSTRUCTIONS_PER_BYTE),
-            _ if matches!(self, Work::Inspect { .. }) || self.is_scout() => beside_guest(0),
+            _ if matches!(self, Work::Inspect { .. }) || self.is_scout() || self.logs_lead(job) => {
+                beside_guest(0)
+            }
             _ => 0,
         }
     }
 
     fn profile(&self, job: &Job) -> Profile {
-        let (account, footprint, needs_store) =
-            (Account::Passes, Footprint::Small, self.uses_graph());
+        let footprint = if self.is_scout() {
+            Footprint::Buffers { least: SCOUT_BYTES_MIN, most: SCOUT_BYTES }
+        } else if self.logs_lead(job) {
+            Footprint::Buffers { least: LEAD_BYTES, most: LEAD_BYTES }
+        } else {
+            Footprint::Small
+        };
+        let (account, needs_store) = (Account::Passes, self.uses_graph() || self.logs_lead(job));
         let usual =
             Profile { kind: OTHER_WORK, account, footprint, needs_store, ..Profile::default() };
         let has_seeds_ahead = |direction: Direction| {
@@ -275,6 +297,7 @@ impl Work {
                 ..usual
             },
             Work::Replay(_) => Profile::default(),
+            Work::TryHubs => Profile { kind: TRYING_HUBS, ..usual },
             Work::Sweep { .. } => Profile {
                 is_serial: true,
                 starts_early: true,
@@ -283,18 +306,28 @@ impl Work {
             },
             Work::SavePass { .. } => Profile { kind: SAVING, account: Account::Replays, ..usual },
             Work::Assemble { .. } => Profile { account: Account::Replays, ..usual },
-            Work::Save { .. } => Profile { kind: SAVING, ..usual },
-            Work::Scouting { .. } => {
-                let footprint =
-                    if self.is_scout() { Footprint::Buffers(SCOUT_BYTES) } else { footprint };
-                Profile { account: Account::Forecast, footprint, is_bulky: true, ..usual }
+            Work::Copy { .. } | Work::Save { .. } => Profile { kind: SAVING, ..usual },
+            Work::Wave { step, .. } => {
+                Profile { kind: step.kind(), is_serial: step.is_serial(), ..usual }
+            }
+            Work::Scouting { step, .. } => {
+                let is_speculative = matches!(step, ScoutStep::Scout(order) if matches!(order.reason, Reason::Guess(_) | Reason::Likely(_)));
+                Profile { account: Account::Forecast, is_speculative, is_bulky: true, ..usual }
             }
             Work::Read { .. } => Profile { footprint: Footprint::Large, ..usual },
             Work::Follow { duty, .. } => Profile { is_serial: *duty == Duty::Follow, ..usual },
-            Work::Merge { .. }
-            | Work::Inspect { .. }
-            | Work::Finish { .. }
-            | Work::GiveUp { .. } => usual,
+            Work::Merge { .. } | Work::Inspect { .. } | Work::GiveUp { .. } => usual,
+        }
+    }
+
+    /// Whether it is sure to log the run beside the query's seeds. Any other visit gets the memory for that when a hub misses.
+    fn logs_lead(&self, job: &Job) -> bool {
+        match (self, job.series.hubs) {
+            (Work::TryHubs, _) => true,
+            (Work::Epochs { stage: Stage::Carry(_), .. }, Some(direction)) => {
+                self.span().is_some_and(|span| span.overlaps(job.seeds(direction)))
+            }
+            _ => false,
         }
     }
 

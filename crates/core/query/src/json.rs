@@ -36,7 +36,7 @@ pub fn serialize<S: Serializer>(query: &Query, serializer: S) -> Result<S::Ok, S
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Query, D::Error> {
-    let Object(WrittenQuery { sources, sinks, state, branches, policy, grain }) =
+    let Object(WrittenQuery { sources, sinks, state, branches, policy, grain, ends }) =
         Object::deserialize(deserializer)?;
     let selector = |terms: Option<Vec<Object<WrittenTerm>>>| match terms {
         Some(terms) => {
@@ -54,7 +54,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Query, 
             ));
         }
     };
-    Ok(Query { sources: selector(sources), sinks: selector(sinks), observed, policy, grain })
+    Ok(Query { sources: selector(sources), sinks: selector(sinks), observed, policy, grain, ends })
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -72,6 +72,8 @@ struct WrittenQuery {
     policy: Policy,
     #[serde(deserialize_with = "word")]
     grain: Grain,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    ends: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -114,9 +116,14 @@ impl From<&Query> for WrittenQuery {
         let terms = |selector: &Selector| {
             Some(selector.terms.iter().map(|&term| Object(WrittenTerm::from(term))).collect())
         };
-        let (policy, grain) = (query.policy, query.grain);
-        let mut written =
-            WrittenQuery { sources: terms(&query.sources), policy, grain, ..Default::default() };
+        let Query { policy, grain, ends, .. } = *query;
+        let mut written = WrittenQuery {
+            sources: terms(&query.sources),
+            policy,
+            grain,
+            ends,
+            ..Default::default()
+        };
         match &query.observed {
             Observed::Outputs => written.sinks = terms(&query.sinks),
             Observed::State { at, registers, memory, .. } => {
@@ -266,7 +273,7 @@ mod tests {
 
     #[test]
     fn bounds_keep_all_their_bits_both_ways() {
-        let text = r#"{"sources":[{"channels":[7,7],"time":[1700000000000000001,18446744073709551615]}],"sinks":[],"policy":"index","grain":"event"}"#;
+        let text = r#"{"sources":[{"channels":[7,7],"time":[1700000000000000001,18446744073709551615]}],"sinks":[],"policy":"index","grain":"event","ends":true}"#;
         let query = Query::from_json(text.as_bytes()).unwrap();
         let time = Range { first: 1_700_000_000_000_000_001, last: u64::MAX };
         let term = Term { channels: Range::only(7), time, ..Term::EVERYTHING };
@@ -330,6 +337,7 @@ mod tests {
             (r#"{"branches": [[1, 2]]}"#, "expected an integer"),
             (r#"{"policy": "Data"}"#, "expected one of `copy`, `data`, `table`, `index`"),
             (r#"{"policy": {"data": null}}"#, "expected a string"),
+            (r#"{"ends": "sinks"}"#, "expected a boolean"),
             (r#"{"grain": "bit"}"#, "expected `byte` or `event`"),
         ] {
             let error = Query::from_json(text.as_bytes()).unwrap_err().to_string();

@@ -2,6 +2,7 @@
 
 mod answer;
 pub mod json;
+mod members;
 mod observed;
 mod peers;
 mod run_set;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use answer::{Lines, Row, RowError, canonical_text, parse_run, write_runs};
 pub use json::QueryError;
+pub use members::{MemberRuns, Members};
 pub use observed::{Observed, TooManySinks};
 pub use peers::Peers;
 pub use run_set::RunSet;
@@ -29,6 +31,8 @@ pub struct Query {
     pub observed: Observed,
     pub policy: Policy,
     pub grain: Grain,
+    /// Asks only which sources and which sinks take part: `docs/spec/questions.md`, section 3.
+    pub ends: bool,
 }
 
 #[derive(
@@ -51,6 +55,13 @@ pub enum Grain {
     #[default]
     Byte,
     Event,
+}
+
+impl Query {
+    /// Whether each row of its answer is about an output, or a byte of one.
+    pub fn has_rows_by_output(&self) -> bool {
+        self.observed == Observed::Outputs && !self.ends
+    }
 }
 
 impl Policy {

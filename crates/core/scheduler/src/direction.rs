@@ -1,8 +1,9 @@
 //! The two ways in which a pass crosses the run.
 
 use contrail_machine::{InstructionCount, Span};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Direction {
     Backward,
     Forward,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use contrail_machine::Span;
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, Failure, NodeId, TaskId};
+use crate::{Class, Failure, NodeId, Reads, TaskId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
@@ -29,6 +29,10 @@ pub enum Event {
     PlanDecided {
         what: String,
     },
+    /// The query has turned from its scouts, which had cost this much.
+    ScoutsGivenUp {
+        cpu: Duration,
+    },
     Planned {
         span: Span,
         epochs: usize,
@@ -39,16 +43,22 @@ pub enum Event {
         span: Option<Span>,
         worker: NodeId,
     },
-    /// `ran` is the time since the worker started the task, and `problem` why it failed if it did.
+    /// `ran` is the time since the worker last started the task, and `problem` why it failed if it did.
     Ended {
         task: TaskId,
         ran: Duration,
         cpu: Duration,
+        reads: Reads,
+        /// What a replay has sealed, which a split makes less than it was assigned.
+        sealed: Option<Span>,
         problem: Option<String>,
     },
     /// The task is no longer wanted, or its worker is lost.
     Withdrawn {
         task: TaskId,
+        cpu: Duration,
+        reads: Reads,
+        sealed: Option<Span>,
     },
     /// The worker is asked to leave `tail` to this many idle cores.
     Split {

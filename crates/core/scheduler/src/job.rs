@@ -8,7 +8,7 @@ use contrail_query::Policy;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    UserId,
+    Direction, UserId,
     policy::QUEUE_PLACES,
     tuning::{JOINERS_PER_PLACE, WIDE_PASSES_AT_ONCE},
 };
@@ -39,6 +39,9 @@ pub struct JobSpec {
     pub is_joint: bool,
     /// It runs only on its client's node, and other jobs wait for it. So it goes before other lookups, and never sinks.
     pub is_resident: bool,
+    /// Until it ends, queries replay what it is about to link. So it counts as the first to have come, and as the smallest
+    /// job that is no lookup.
+    pub is_senior: bool,
     /// It only holds the place of a job to come. It is judged and charged as that job, but runs nothing and never ends.
     pub is_placeholder: bool,
     /// It keeps files on every worker, so only a few such jobs of a series begin at a time.
@@ -68,6 +71,8 @@ pub struct Series {
     /// Up to here, a series with other sinks has no summaries of its own. It uses, and adds to, those
     /// of the series whose sinks are outputs.
     pub shared_until: InstructionCount,
+    /// Its summaries may assume hubs, and then serve only some of the passes that go this way.
+    pub hubs: Option<Direction>,
 }
 
 /// What the scheduler needs to know of a recording.
@@ -134,11 +139,14 @@ pub enum Failure {
     Superseded,
     #[error("the store has no room for the linked graph: {0}")]
     StoreFull(String),
+    /// Its plan has found that a job of another series suits the query better, and only its client can submit that.
+    #[error("the query has been sent to other summaries")]
+    Redirected(Bytes),
 }
 
 impl Series {
     pub fn of_outputs(run: [u8; 32], policy: Policy) -> Series {
-        Series { run, policy, sinks: 0, shared_until: InstructionCount(0) }
+        Series { run, policy, sinks: 0, shared_until: InstructionCount(0), hubs: None }
     }
 
     /// The series under which this one's summary of `span` is kept.

@@ -56,8 +56,8 @@ pub use planner::{
 pub use planners::{SeriesPlanners, Step};
 pub use preference::Preference;
 pub use task::{
-    Account, Blob, BlobId, Footprint, Grant, Output, Phase, Position, Profile, ReplayOrder, Saved,
-    Stored, TaskError, TaskId, TaskKind, TaskSpec,
+    Account, Blob, BlobId, Footprint, Grant, Output, Phase, Position, Profile, Reads, ReplayOrder,
+    Saved, Stored, TaskError, TaskId, TaskKind, TaskSpec,
 };
 pub use tuning::TICK;
 pub use units::{ExecutorId, JobId, NodeId, QueryId, Tick, UserId};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Blob, BlobId, Class, Failure, JobId, JobSpec, Member, NodeId, NodeSize, Output,
-    Part, Position, QueryId, Savepoint, Series, Stored, TaskError, TaskId, TaskSpec, TraceEntry,
+    Part, Position, Reads, Savepoint, Series, Stored, TaskError, TaskId, TaskSpec, TraceEntry,
     planner::Subject, tuning::BULKY_BYTES_PER_MESSAGE,
 };
 
@@ -159,6 +159,8 @@ pub(crate) struct Standing {
     pub(crate) ticket: u64,
     /// Whether it waits for any task that runs the guest.
     pub(crate) is_cold: bool,
+    /// Whether its method reads the series' summaries. Only such jobs give the series its place for disks and for replays.
+    pub(crate) uses_summaries: bool,
     /// Whether later jobs must leave it most of its cores. Otherwise it has only an occasional turn.
     pub(crate) has_large_share: bool,
     /// It is wide, and still lets a burst of narrow queries pass, unless they are so many that some are refused.
@@ -220,8 +222,10 @@ pub enum StoreAccess {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Capacity {
     pub(crate) cores: u32,
-    /// The cores that are wanted at most by far larger jobs than the planner's smallest.
+    /// The cores that a further replay of the series would get at once.
     pub(crate) idle_cores: u32,
+    /// The cores that are wanted at most by wide jobs, far larger than the planner's smallest.
+    pub(crate) spare_cores: u32,
     pub(crate) room: Room,
     pub(crate) size: NodeSize,
     pub(crate) store: StoreAccess,
@@ -248,8 +252,6 @@ pub(crate) struct Room {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TaskReport {
     pub(crate) id: TaskId,
-    /// On whose account it runs.
-    pub(crate) query: QueryId,
     pub(crate) outcome: Option<Result<(), TaskError>>,
     /// The index of the first output that the planner lacks, and all from there on.
     pub(crate) outputs: (usize, Vec<Output>),
@@ -257,6 +259,7 @@ pub(crate) struct TaskReport {
     pub(crate) memory_bytes: u64,
     pub(crate) ran: Duration,
     pub(crate) cpu: Duration,
+    pub(crate) reads: Reads,
     pub(crate) replay: Option<ReplayReport>,
     /// It is a quick visit that has handed over, so nothing waited for this report, and nothing waits for the reply.
     pub(crate) is_routine: bool,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Admission, Answer, Blob, BlobId, Class, EpochView, Event, ExecutorId, Failure, Grant, JobId,
     JobSpec, Load, MakePlan, Message, NodeId, Output, Position, Preference, Progress, QueryId,
-    Series, StoreAccess, Stored, TaskError, TaskId, TraceEntry,
+    Reads, Series, StoreAccess, Stored, TaskError, TaskId, TraceEntry,
     client::Client,
     context::{Context, Role},
     message::Body,
@@ -261,6 +261,12 @@ impl Peer {
         self.worker.load()
     }
 
+    /// This node's cores that no task has or waits for.
+    pub fn idle_cores(&self) -> u32 {
+        let Load { tasks_running, tasks_waiting, .. } = self.load();
+        self.context.limits.cores.saturating_sub((tasks_running + tasks_waiting) as u32)
+    }
+
     /// The most that one job could be given of the members that are known.
     pub fn cores_for_query(&self) -> u32 {
         let cores =
@@ -296,6 +302,11 @@ impl Peer {
     /// `cpu` is all that the task has used so far, and only a replay has a position.
     pub fn task_advanced(&mut self, id: TaskId, cpu: Duration, position: Option<Position>) {
         self.worker.task_advanced(id, cpu, position);
+    }
+
+    /// `reads` counts from when the task was last started.
+    pub fn task_read(&mut self, id: TaskId, reads: Reads) {
+        self.worker.task_read(id, reads);
     }
 
     /// The task has filled its reservation, and stands still until an [`Effect::Grow`]. Returns false

@@ -28,7 +28,7 @@ pub(crate) const TURN_LASTS: u64 = 20;
 /// A task that can neither end nor seal prolongs a turn to this. That doubles whenever such a task is killed afterwards.
 pub(crate) const TURN_LASTS_MAX: u64 = 100;
 /// While nobody is refused, a wide query takes no turn until it is as old as its size counts, or this old.
-pub(crate) const PATIENCE_MAX: u64 = 600;
+pub(crate) const PATIENCE_MAX: u64 = 1200;
 /// Bulk queries and links together wait this many ticks for each tick of their turns.
 pub(crate) const SMALL_SHARE_DIVISOR: i64 = 12;
 /// In one tick of this many, short tasks go first.
@@ -51,10 +51,12 @@ pub(crate) const QUEUE_PLACES: usize = 6;
 pub(crate) const SHORT_QUEUE_PLACES: usize = 2;
 /// Long reads are too few to fill a queue soon. So it is overload too if a read waits beside this many for as long as a trial
 /// may last, or beside more for less. One that came at the same moment counts twice.
-pub(crate) const CROWD: usize = 4;
+pub(crate) const CROWD: usize = 5;
 pub(crate) const REFUSALS_REMEMBERED: usize = 8;
 /// The cost of a read that waits for its graph is taken from about this many earlier ones.
 pub(crate) const READS_AVERAGED: u32 = 8;
+/// Such a read gives its place up this long before its booking ends, or the cores would be unbooked until the next one comes.
+pub(crate) const BOOKED_AHEAD: u64 = 2;
 /// The reads that have waited for a graph together should end within this long, as a follower is no further behind.
 pub(crate) const BOOKED_READS_LAST: u64 = 80;
 /// A query is late once later jobs have taken over this part of its time.

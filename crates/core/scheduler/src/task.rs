@@ -1,6 +1,6 @@
 //! The unit of work, and what it reads and makes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
@@ -54,6 +54,8 @@ pub struct Profile {
     pub starts_early: bool,
     /// It hands over even what is empty. Otherwise its chain may end there, which only its plan can decide.
     pub always_hands_over: bool,
+    /// Its job only guesses that it will need the result.
+    pub is_speculative: bool,
     /// Its order or its outputs may be large, so one message has only a few such tasks.
     pub is_bulky: bool,
 }
@@ -83,8 +85,12 @@ pub enum Footprint {
     Logging,
     /// It can use as much, unless its job is a lookup.
     Large,
-    /// It can use this many bytes beyond its minimum, and the buffers that an earlier task has left in an executor.
-    Buffers(u64),
+    /// It can use so many bytes beyond its minimum, and the buffers that an earlier task has left in an executor. Beside replays
+    /// it gets the least, since to take a replay's memory costs that a restore.
+    Buffers {
+        least: u64,
+        most: u64,
+    },
     Small,
 }
 
@@ -195,6 +201,19 @@ pub struct Grant<Job = JobSpec, Task = TaskSpec> {
     pub memory_bytes: u64,
     /// More than one if cores were idle.
     pub threads: u32,
+    /// Its node fetches the chunks of tasks with a lower level first.
+    pub read_level: u64,
+}
+
+/// What a task has read so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reads {
+    /// Of its recording, from its node's cache or from the store.
+    pub bytes: u64,
+    /// Those that the store sent for it.
+    pub fetched_bytes: u64,
+    /// How long it has had a core and not computed, while its recording or its graph was being read.
+    pub blocked: Duration,
 }
 
 impl TaskSpec {

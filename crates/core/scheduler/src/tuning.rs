@@ -18,8 +18,8 @@ pub(crate) const SUSPICION_LASTS: u64 = 100;
 pub(crate) const ORPHAN_LASTS: u64 = 80;
 /// A new planner waits this long for every worker to say what it holds.
 pub(crate) const SURVEY_LASTS: u64 = 6;
-/// A worker that cannot reach the store or other nodes is left out for this long, and longer each time.
-pub(crate) const FIRST_EXCLUSION: u64 = 20;
+/// A worker that cannot reach other nodes is left out for this long, and longer each time.
+pub(crate) const FIRST_EXCLUSION: u64 = 60;
 pub(crate) const EXCLUSION_MAX: u64 = 6000;
 /// Transfers between two nodes are tried again for this long after the first has failed.
 pub(crate) const TRANSFER_RETRIED_FOR: u64 = 40;
@@ -98,6 +98,10 @@ pub(crate) const RESERVATION_GROWTH: u64 = 4;
 pub(crate) const IDLE_EXECUTOR_LASTS: u64 = 200;
 /// One part in this many of the room for summaries is shared evenly among the planners.
 pub(crate) const GUARANTEED_ROOM_DIVISOR: u64 = 4;
+/// A series claims this many times a worker's even part of what it has yet to seal, since replays move and workers are lost.
+pub(crate) const ROOM_CLAIM_MARGIN: f64 = 2.0;
+/// What a replay is taken to seal until it has been measured. The routing server seals 25 to 35 MB a second.
+pub(crate) const USUAL_SUMMARY_BYTES_PER_SECOND: f64 = 35e6;
 /// A job's passes may sink it by this many levels before it loses its place on the disks.
 pub(crate) const LEVELS_KEPT_ON_DISK: u32 = 2;
 /// A job waits for the room of a better one, unless that came this many jobs later.
@@ -121,6 +125,8 @@ pub const EPOCH_INSTRUCTIONS_MAX: u64 = 6_000_000_000;
 /// restore, and every later pass a hop (`journal/hundred-workers.md`).
 pub(crate) const CORES_ALWAYS_USED: u64 = 32;
 pub(crate) const EPOCH_LASTS_MIN: Duration = Duration::from_millis(250);
+/// On fewer cores that holds too, and splits count their cost, if one core would log the run for this long.
+pub(crate) const LONG_RUN_LASTS_MIN: Duration = Duration::from_secs(200);
 /// However long a run claims to be, it is planned in no more epochs than this.
 pub(crate) const PLANNED_EPOCHS_MAX: u64 = 1 << 14;
 /// Epochs between two checkpoints each replay plainly from the first, so more would add more work
@@ -138,8 +144,14 @@ pub(crate) const PACE_DECAY: f64 = 0.9;
 pub(crate) const PACE_TICKS_MIN: f64 = 2.5;
 /// A replay is not split unless that should end it this much sooner.
 pub(crate) const SPLIT_GAIN_MIN: f64 = 2.0;
+/// In a long run, a replay costs about a core-second before it logs at full pace, mostly for compiling the guest.
+pub(crate) const WARM_UP_LASTS: f64 = 10.0;
+/// Each tail that is split off costs every later pass this long, for two more handovers.
+pub(crate) const SPLIT_COST: f64 = 0.3;
 /// A worker has this long to confirm a split or to start a replay, before it counts as unable to.
 pub(crate) const CONFIRMATION_LASTS: u64 = 3;
+/// In a long run, a replay that waits for a core is moved only once others have been idle for this long.
+pub(crate) const WAITING_REPLAY_MOVED_AFTER: u64 = 15;
 /// A replay that stands still for this many times a usual restore is started again elsewhere.
 pub const STALL_FACTOR: f64 = 2.5;
 /// A worker whose replays are this many times slower than the median is given nobody's tail.

@@ -146,6 +146,7 @@ fn submit(peer: &mut Peer, fingerprint: u8) -> JobId {
         is_unasked: false,
         is_joint: false,
         is_resident: false,
+        is_senior: false,
         is_placeholder: false,
         takes_turns: false,
     };

@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use contrail_machine::{EventNumber, Position, Span};
 
 use crate::{
-    Adjacency, Blocks, Column, Events, Ports, Reaches, Summary, Wiring, port_list::PackedPorts,
+    Adjacency, Blocks, Column, Events, Hub, Ports, Reaches, Summary, Wiring, port_list::PackedPorts,
 };
 
 /// Each column starts at a multiple of this, after a header of this size that holds its length.
@@ -19,6 +19,11 @@ const ALIGNMENT: usize = crate::prefetch::CACHE_LINE_BYTES;
 impl Summary {
     pub fn memory_bytes(&self) -> usize {
         self.columns().iter().map(|column| column.len()).sum()
+    }
+
+    /// The part of that which its edges take.
+    pub fn graph_bytes(&self) -> usize {
+        self.parents.bytes.len() + self.children.bytes.len()
     }
 
     pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
@@ -40,6 +45,7 @@ impl Summary {
             outputs: reader.ports()?,
             reach: Reaches(reader.column()?),
             written: reader.column()?,
+            hub: Hub { entries: reader.column()?, exits: reader.column()? },
             input_events: reader.events(inputs)?,
             output_events: reader.events(outputs)?,
         })
@@ -56,7 +62,8 @@ impl Summary {
             columns.extend(lists(&ports.by_block));
         }
         columns.push(cast_slice(&self.reach.0));
-        columns.push(cast_slice(&self.written));
+        columns
+            .extend([&self.written, &self.hub.entries, &self.hub.exits].map(|it| cast_slice(it)));
         columns
             .extend([&self.input_events, &self.output_events].into_iter().flat_map(event_columns));
         columns

@@ -127,22 +127,41 @@ impl<'a> PortList<'a> {
     /// How many end at or before `place`. It is quickest if they are few.
     #[inline]
     pub fn count_before(self, place: u32) -> usize {
+        let is_before =
+            |chunk: &Chunk, bytes: &[u8], index| chunk.places(bytes, index).end <= place;
+        self.count_leading(|chunk| chunk.first_place <= place, is_before)
+    }
+
+    /// The same by vertex, for entries or inputs, whose vertices ascend with their places.
+    #[inline]
+    pub fn count_before_vertex(self, vertex: u32) -> usize {
+        let is_before =
+            |chunk: &Chunk, bytes: &[u8], index| chunk.port(bytes, index).vertices().end <= vertex;
+        self.count_leading(|chunk| chunk.least_vertex <= vertex, is_before)
+    }
+
+    /// All ports of the chunks before one that `has_begun` are before, and none of one that has not.
+    #[inline(always)]
+    fn count_leading(
+        self,
+        has_begun: impl Fn(&Chunk) -> bool,
+        is_before: impl Fn(&Chunk, &[u8], usize) -> bool,
+    ) -> usize {
         if self.is_empty() {
             return 0;
         }
         let PackedPorts { chunks, bytes } = self.packed;
         let first = self.start / CHUNK;
-        let later = &chunks[first + 1..self.end.div_ceil(CHUNK)];
-        let number = first + gallop(later, |chunk| chunk.first_place <= place);
+        let number = first + gallop(&chunks[first + 1..self.end.div_ceil(CHUNK)], has_begun);
 
-        let chunk = chunks[number];
+        let (chunk, bytes) = (chunks[number], &bytes[..]);
         let (mut low, mut len) = (0, usize::from(chunk.count));
         while len > 1 {
-            let (middle, is_before) =
-                (low + len / 2, chunk.places(bytes, low + len / 2).end <= place);
-            (low, len) = (std::hint::select_unpredictable(is_before, middle, low), len - len / 2);
+            let middle = low + len / 2;
+            low = std::hint::select_unpredictable(is_before(&chunk, bytes, middle), middle, low);
+            len -= len / 2;
         }
-        let before = number * CHUNK + low + usize::from(chunk.places(bytes, low).end <= place);
+        let before = number * CHUNK + low + usize::from(is_before(&chunk, bytes, low));
         before.clamp(self.start, self.end) - self.start
     }
 }

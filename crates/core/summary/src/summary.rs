@@ -1,9 +1,11 @@
 //! What is left of an epoch once it is sealed.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 use contrail_machine::Span;
 
-use crate::{Adjacency, Column, Events, Ports, Reaches};
+use crate::{Adjacency, Column, Events, Hub, Ports, Reaches};
 
 /// An acyclic graph whose vertices stand for sets of sources, each the union of its parents'.
 ///
@@ -16,7 +18,7 @@ pub struct Summary {
     pub parents: Adjacency,
     pub children: Adjacency,
     pub reach: Reaches,
-    /// The locations whose starting contents matter.
+    /// The locations whose starting contents matter. Here and in `inputs`, the vertices ascend with the places.
     pub entries: Ports,
     /// The written locations that do not end clean.
     pub exits: Ports,
@@ -26,6 +28,7 @@ pub struct Summary {
     pub outputs: Ports,
     pub input_events: Events,
     pub output_events: Events,
+    pub hub: Hub,
 }
 
 /// Private to one summary: these numbers never travel.
@@ -39,4 +42,15 @@ pub struct Vertex(pub u32);
 pub struct Stretch {
     pub start: u32,
     pub end: u32,
+}
+
+impl Stretch {
+    /// The places lie after all of `stretches`.
+    #[inline]
+    pub fn append(stretches: &mut Vec<Stretch>, Range { start, end }: Range<u32>) {
+        match stretches.last_mut() {
+            Some(last) if last.end == start => last.end = end,
+            _ => stretches.push(Stretch { start, end }),
+        }
+    }
 }

@@ -2,16 +2,16 @@
 //!
 //! An executor that asks for more than this is slowed, and not refused.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
-use contrail_executor::{Executor, Frame};
+use contrail_executor::{Executor, Outgoing};
 use contrail_recording::MAX_CHUNK_BYTES;
 use tokio::{sync::Semaphore, task::JoinSet};
 
-use crate::protocol::Call;
+use crate::{lock, protocol::Call};
 
 pub(crate) struct Calls {
     executor: Executor,
@@ -19,8 +19,16 @@ pub(crate) struct Calls {
     under_way: JoinSet<usize>,
     request_bytes: usize,
     reply_room: Arc<Semaphore>,
-    /// How many replies are being made. The other calls wait only for the executor.
-    fetching: Arc<AtomicUsize>,
+    fetching: Arc<Mutex<Fetching>>,
+}
+
+/// The replies that are being made. The other calls wait only for the executor.
+#[derive(Default)]
+struct Fetching {
+    count: usize,
+    /// For how long there has been any, up to `counted_until`.
+    time: Duration,
+    counted_until: Option<Instant>,
 }
 
 /// What the front holds for a call, in bytes.
@@ -49,20 +57,31 @@ impl Calls {
     }
 
     pub(crate) fn awaits_store(&self) -> bool {
-        self.fetching.load(Relaxed) > 0
+        lock(&self.fetching).count > 0
+    }
+
+    /// For how long it has [awaited the store](Self::awaits_store) since this was last called.
+    pub(crate) fn take_fetching_time(&self) -> Duration {
+        let mut fetching = lock(&self.fetching);
+        fetching.add(0);
+        std::mem::take(&mut fetching.time)
     }
 
     /// A suspended executor reads nothing, so no frame is waited for.
-    pub(crate) fn send(&mut self, cost: Cost, frame: impl Future<Output = Frame> + Send + 'static) {
+    pub(crate) fn send(
+        &mut self,
+        cost: Cost,
+        frame: impl Future<Output = impl Into<Outgoing> + Send> + Send + 'static,
+    ) {
         let (executor, fetching) = (self.executor.clone(), self.fetching.clone());
         let room =
             self.reply_room.clone().acquire_many_owned(cost.reply.min(REPLY_BYTES_MAX) as u32);
         self.request_bytes += cost.request;
         self.under_way.spawn(async move {
             let _room = room.await;
-            fetching.fetch_add(1, Relaxed);
+            lock(&fetching).add(1);
             let frame = frame.await;
-            fetching.fetch_sub(1, Relaxed);
+            lock(&fetching).add(-1);
             _ = executor.send(frame).await;
             cost.request
         });
@@ -73,13 +92,22 @@ impl Calls {
         match self.under_way.join_next().await? {
             Ok(request_bytes) => self.request_bytes -= request_bytes,
             // Its reply will never come, so the executor will count as stalled.
-            Err(_) => _ = self.fetching.fetch_sub(1, Relaxed),
+            Err(_) => lock(&self.fetching).add(-1),
         }
         Some(())
     }
 
     pub(crate) async fn shutdown(&mut self) {
         self.under_way.shutdown().await;
+    }
+}
+
+impl Fetching {
+    fn add(&mut self, replies: isize) {
+        let now = Instant::now();
+        self.time += self.counted_until.map_or(Duration::ZERO, |until| now - until);
+        self.count = self.count.strict_add_signed(replies);
+        self.counted_until = (self.count > 0).then_some(now);
     }
 }
 

@@ -355,11 +355,21 @@ impl Driver {
             }
             Effect::Delete(blob) => {
                 if let Some(entry) = self.files.remove(blob) {
+                    if let Some((series, span)) = self.files.summary_in(&entry) {
+                        lock(&self.statistics).note_eviction(series, span.len());
+                    }
                     self.begin_deleting(entry);
                 }
             }
             Effect::Wake(job) => _ = lock(&self.wakers).get(&job).map(|waker| waker.notify_one()),
-            Effect::Event(query, event) => log(query, &event),
+            Effect::Event(query, event) => {
+                match event {
+                    Event::Preempted { task, .. } => control(task, Control::Preempted),
+                    Event::ScoutsGivenUp { cpu } => lock(&self.statistics).scouts_given_up += cpu,
+                    _ => {}
+                }
+                log(query, &event);
+            }
         }
     }
 

@@ -40,7 +40,7 @@ impl Engine {
         source: Source,
     ) -> Result<bool, Failure> {
         let (recording, mut query) =
-            (self.open(id).await?, Query { grain: Grain::Event, ..query.clone() });
+            (self.open(id).await?, Query { grain: Grain::Event, ends: false, ..query.clone() });
         let mut span = None;
         if query.observed == Observed::Outputs {
             let sinks = recording.extent(Side::Outputs, &query.sinks).await.map_err(failure)?;

@@ -196,6 +196,13 @@ impl Files {
         Ok(summaries)
     }
 
+    /// `None` unless the file is a summary that has a name.
+    pub(crate) fn summary_in(&self, entry: &Entry) -> Option<(Series, Span)> {
+        let Place::Cached(path) = &entry.place else { return None };
+        let (series, span, _) = summary_names::parse(path.file_name()?.to_str()?, self.trust)?;
+        Some((series, span))
+    }
+
     pub(crate) fn create(&self) -> io::Result<File> {
         self.disk.with_room(1, || tempfile::tempfile_in(self.disk.folder()))
     }

@@ -11,15 +11,26 @@ use contrail_recording::{Lineage, Recording, RecordingId, Side};
 use contrail_scheduler::{Failure, Layout, Series};
 
 use crate::{
-    Asker, Config, Source, driver::Driver, failure, graphs::Lookup, seeds, stream::Followed,
+    Asker, Config, Source,
+    driver::Driver,
+    failure,
+    graphs::{Graph, Lookup},
+    seeds,
+    stream::Followed,
 };
 
 /// The ways to answer one query.
 #[derive(Debug)]
 pub(crate) struct Prepared {
     pub(crate) own_passes: Job,
+    /// Whether it asks for its ends. A job may still give rows, from which those are taken.
+    pub(crate) wants_ends: bool,
+    /// What [follows](Job::pass_to_sinks) its own passes.
+    pub(crate) pass_to_sinks: Option<Job>,
     /// If the recording is linked. Should the graph turn out to be damaged, the passes take over.
     pub(crate) linked: Option<Job>,
+    /// See [`read::bytes_to_answer`]. It is 0 without a graph.
+    pub(crate) graph_bytes_to_answer: u64,
     /// What to link once the query is answered, if the store has neither a graph of that nor a verdict
     /// against one.
     pub(crate) unlinked: Option<RecordingId>,
@@ -129,43 +140,71 @@ impl Prepared {
             end_at(&mut layout, ends[1].span.end);
         }
         query.observed = observed;
+        let wants_ends = query.ends;
         let Some(mut own_passes) = Job::query(series, layout, query, ends) else { return Ok(None) };
         own_passes.summary_bytes_max = driver.config.summary_bytes_per_query;
+        let mut graph_bytes_to_answer = 0;
         let linked = match (graph, source) {
             (Lookup::Linked(graph), Source::GraphIfLinked) => {
-                let [sources, sinks] =
-                    ends.map(|Extent { span, events, bytes }| read::Extent { span, events, bytes });
-                let (manifest, query) = (&graph.manifest, &own_passes.query);
-                let parts = if has_outputs {
-                    let mut parts = read::plan(manifest, query, sources, sinks, cores);
-                    end_parts_at(&mut parts, recording.facts().output_bytes);
-                    Some(parts)
-                } else {
-                    let bytes = sinks.bytes.min(recording.used_memory_bytes());
-                    let sinks = read::Extent { bytes, ..sinks };
-                    let part =
-                        read::plan_question(manifest, &query.observed, sources, sinks, cores);
-                    part.map(|part| vec![part])
-                };
-                parts.map(|parts| {
-                    let (manifest, manifest_bytes) = (graph.name.clone(), graph.bytes);
-                    let mut job = own_passes.clone();
-                    job.method = Method::Read { manifest, manifest_bytes, parts };
+                let [sources, sinks] = ends.map(extent_in_graph);
+                graph_bytes_to_answer = read::bytes_to_answer(&graph.manifest, sources, sinks);
+                let mut job = read_of(&graph, (&own_passes, wants_ends), &recording, ends, cores);
+                if let Some(job) = &mut job {
                     job.graph = followed.as_ref().map_or(id.0, |followed| followed.id.run);
-                    job.layout.checkpoints.clear();
-                    job
-                })
+                }
+                job
             }
             _ => None,
         };
         followed.take_if(|_| !has_outputs && linked.is_none());
         if linked.is_none() && followed.is_none() {
             let from = driver.config.scout_from_instructions;
-            own_passes.scouting = seeds::scouting(&recording, &own_passes, ends, from).await?;
+            seeds::allow_shortcuts(&recording, &mut own_passes, ends, from).await?;
         }
         let expected_parts = expected_parts(ends, cores);
-        Ok(Some(Prepared { own_passes, linked, unlinked, followed, expected_parts }))
+        let pass_to_sinks = own_passes.pass_to_sinks();
+        Ok(Some(Prepared {
+            own_passes,
+            wants_ends,
+            pass_to_sinks,
+            linked,
+            graph_bytes_to_answer,
+            unlinked,
+            followed,
+            expected_parts,
+        }))
     }
+}
+
+/// The job that answers from the graph what `own_passes` would, unless those are the better way.
+fn read_of(
+    graph: &Graph,
+    (own_passes, wants_ends): (&Job, bool),
+    recording: &Recording,
+    ends: [Extent; 2],
+    cores: u32,
+) -> Option<Job> {
+    let [sources, sinks] = ends.map(extent_in_graph);
+    let (manifest, query, mut job) = (&graph.manifest, &own_passes.query, own_passes.clone());
+    job.query.ends = false;
+    let parts = if query.observed == Observed::Outputs {
+        let of_ends = wants_ends.then(|| read::plan_ends(manifest, query, sources, sinks, cores));
+        let of_ends = of_ends.flatten().inspect(|_| job.query.ends = true);
+        let mut parts =
+            of_ends.unwrap_or_else(|| read::plan(manifest, query, sources, sinks, cores));
+        end_parts_at(&mut parts, recording.facts().output_bytes);
+        parts
+    } else {
+        let sinks = read::Extent { bytes: sinks.bytes.min(recording.used_memory_bytes()), ..sinks };
+        vec![read::plan_question(manifest, &query.observed, sources, sinks, cores)?]
+    };
+    job.method = Method::Read { manifest: graph.name.clone(), manifest_bytes: graph.bytes, parts };
+    job.layout.checkpoints.clear();
+    Some(job)
+}
+
+fn extent_in_graph(Extent { span, events, bytes }: Extent) -> read::Extent {
+    read::Extent { span, events, bytes }
 }
 
 /// Never zero, which stands for the outputs.

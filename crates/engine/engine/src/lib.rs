@@ -9,6 +9,7 @@ mod allowance;
 mod calls;
 mod child;
 mod driver;
+mod ends;
 mod expired_sources;
 mod files;
 mod graph_cache;
@@ -33,6 +34,7 @@ mod stream;
 mod summary_names;
 mod task;
 mod task_files;
+mod task_reads;
 #[cfg(test)]
 mod task_tests;
 mod trace;
@@ -71,7 +73,7 @@ pub use crate::{
     run::{Monitor, Run},
     seal::Trust,
     seeds::SCOUT_FROM_INSTRUCTIONS,
-    statistics::{Statistics, TaskStatistics},
+    statistics::{Fate, SeriesStatistics, Statistics, TaskStatistics},
     stream::{Advance, Goal, Halt, Stream, StreamId, StreamView, Streams},
 };
 use crate::{driver::Driver, jobs::Prepared, planner_thread::News};

@@ -46,7 +46,7 @@ pub(crate) enum FromExecutor {
     /// The payload is the output.
     Inline(OutputKind),
     /// The output is among the objects of the graph.
-    Saved(OutputKind, Saved),
+    Saved(Saved),
     /// The output is in the file that was last created.
     Written {
         content: Content,

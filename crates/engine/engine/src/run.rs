@@ -25,8 +25,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Asker, Engine, Source, driver::Driver, jobs::Prepared, lock, protocol::hash, stream::Followed,
-    trace,
+    Asker, Engine, Source, driver::Driver, ends::Ends, jobs::Prepared, lock, protocol::hash,
+    stream::Followed, trace,
 };
 
 /// Dropping it cancels the work and releases the workers.
@@ -42,6 +42,8 @@ pub struct Run {
     job: Option<JobId>,
     is_complete: bool,
     prepared: Option<Prepared>,
+    /// The job that has taken the place of its own passes, for the sake of hubs.
+    moved: Option<Job>,
     /// Its wait for a follower, which goes on while nobody calls.
     awaiting: Option<AbortOnDropHandle<()>>,
     /// A read of its stream has failed, which has yet to be reported.
@@ -54,6 +56,8 @@ pub struct Run {
     bytes_taken: u64,
     /// Drops the rows that such a part repeats.
     cursor: Cursor,
+    /// If the query asks for its ends, the jobs' rows go here, and `bytes_taken` and the cursor are the current job's.
+    ends: Option<Ends>,
     /// Taken from the workers, and not yet by the caller.
     buffered: VecDeque<Block>,
     /// The next parts that are files, in order.
@@ -117,6 +121,11 @@ impl Run {
         self.prepared.as_ref().is_none_or(Prepared::is_lookup)
     }
 
+    /// About how many stored bytes of a linked graph end up in the answer, as its plan shows.
+    pub fn graph_bytes_to_answer(&self) -> u64 {
+        self.prepared.as_ref().map_or(0, |prepared| prepared.graph_bytes_to_answer)
+    }
+
     /// In place of [`Run::next`], for inspections. Their parts hold their text as it is.
     pub(crate) async fn next_findings(&mut self) -> Result<Option<Bytes>, Failure> {
         let new = |Fetched { bytes, repeated_bytes, .. }| {
@@ -130,12 +139,33 @@ impl Run {
         let malformed = |error: Malformed| Failure::Crashed(error.to_string());
         let Some(Fetched { bytes, .. }) = self.take_next().await? else {
             let is_whole = self.cursor.open_text_bytes() == 0;
-            return is_whole.then_some(false).ok_or(malformed(Malformed("the last is cut short")));
+            is_whole.then_some(()).ok_or(malformed(Malformed("the last is cut short")))?;
+            let Some(blocks) = self.ends.as_mut().and_then(Ends::next_blocks) else {
+                return Ok(false);
+            };
+            self.buffered.extend(Block::split_all(blocks.into()).map_err(malformed)?);
+            // Heartbeats share this thread.
+            tokio::task::yield_now().await;
+            return Ok(true);
         };
         for block in Block::split_all(bytes).map_err(malformed)? {
-            self.buffered.extend(self.cursor.feed(block).map_err(malformed)?);
+            match (self.cursor.feed(block).map_err(malformed)?, &mut self.ends) {
+                (Some(block), Some(ends)) => ends.add(&block)?,
+                (block, _) => self.buffered.extend(block),
+            }
         }
         Ok(true)
+    }
+
+    /// Starts the second job of a query's ends, if the job that has ended was the first and has found any.
+    fn pass_to_sinks(&mut self) -> bool {
+        let has_sources = self.ends.as_ref().is_some_and(|ends| !ends.is_empty());
+        let prepared = self.prepared.as_mut().filter(|it| has_sources && it.linked.is_none());
+        let Some(prepared) = prepared else { return false };
+        let Some(job) = prepared.pass_to_sinks.take() else { return false };
+        (prepared.own_passes, self.admission) = (job.clone(), Admission::Granted);
+        self.submit(job);
+        true
     }
 
     async fn take_next(&mut self) -> Result<Option<Fetched>, Failure> {
@@ -152,6 +182,7 @@ impl Run {
                     Some(Err(error)) => self.driver.with_peer(|peer| peer.fetch_failed(job, error)),
                     None => {}
                 },
+                Ok(Answer::Complete) if self.pass_to_sinks() => {}
                 Ok(Answer::Complete) => {
                     self.check_graph().await?;
                     self.complete();
@@ -197,6 +228,7 @@ impl Run {
         let mut run = Run::idle(engine, query);
         (run.attempt, run.admission) = (attempt, admission);
         if let Some(prepared) = prepared {
+            run.ends = prepared.wants_ends.then(|| Ends::new(run.driver.config.memory_bytes));
             match prepared.awaited() {
                 Some(followed) => {
                     let query = &prepared.own_passes;
@@ -282,6 +314,7 @@ impl Run {
             job,
             is_complete,
             prepared,
+            moved: None,
             awaiting: None,
             doubts_stream: false,
             graph: None,
@@ -289,6 +322,7 @@ impl Run {
             wake,
             bytes_taken,
             cursor: Cursor::default(),
+            ends: None,
             buffered: VecDeque::new(),
             fetches,
         }
@@ -296,6 +330,10 @@ impl Run {
 
     fn submit(&mut self, mut job: Job) {
         self.release();
+        if let Some(ends) = &mut self.ends {
+            ends.expect(&job);
+            (self.bytes_taken, self.cursor) = Default::default();
+        }
         (job.attempt, job.user) = (self.attempt, self.user);
         let (reads_graph, spec) = (job.reads_graph(), Arc::new(job.into_spec()));
         self.job = Some(self.driver.with_peer(|peer| {
@@ -362,8 +400,16 @@ impl Run {
     /// A damaged or replaced graph costs time and never an answer: its successor, or else the query's
     /// own passes, go on from the byte that was reached. Those passes also take over from a read of one
     /// part that no node has the memory for, since they can spread it over many, and from a read that keeps
-    /// crashing its executor.
+    /// crashing its executor. They in turn may move to summaries with hubs, and back.
     async fn fall_back(&mut self, failure: Failure) -> Result<(), Failure> {
+        let own_passes = self.prepared.as_ref().filter(|one| one.linked.is_none());
+        if let Some(job) =
+            own_passes.and_then(|one| one.own_passes.successor(self.moved.as_ref(), &failure))
+        {
+            (self.moved, self.admission) = (Some(job.clone()), Admission::Granted);
+            self.submit(job);
+            return Ok(());
+        }
         let is_unreadable = |job: &mut Job| match failure {
             Failure::OverBudget(_) => job.is_one_task(),
             _ => matches!(failure, Failure::Crashed(_)),
@@ -472,6 +518,13 @@ impl Run {
     }
 }
 
+impl Watched {
+    /// A query's CPU time includes that of its earlier jobs.
+    fn followed_by(&self, progress: Progress) -> Progress {
+        Progress { cpu: progress.cpu.saturating_add(self.progress.cpu), ..progress }
+    }
+}
+
 impl Drop for Run {
     fn drop(&mut self) {
         self.release();
@@ -482,7 +535,9 @@ impl Monitor {
     pub fn progress(&self) -> Progress {
         let watched = lock(&self.watched);
         let live = watched.job.zip(self.driver.upgrade());
-        live.map_or(watched.progress, |(job, driver)| driver.with_peer(|peer| peer.progress(job)))
+        live.map_or(watched.progress, |(job, driver)| {
+            watched.followed_by(driver.with_peer(|peer| peer.progress(job)))
+        })
     }
 
     /// Whether the answer comes from the linked graph.
@@ -527,7 +582,7 @@ impl Monitor {
         let watched = &mut *lock(&self.watched);
         if let Some((job, driver)) = watched.job.take().zip(self.driver.upgrade()) {
             driver.with_peer(|peer| {
-                watched.progress = peer.progress(job);
+                watched.progress = watched.followed_by(peer.progress(job));
                 watched.trace.extend_from_slice(peer.trace(job));
             });
         }

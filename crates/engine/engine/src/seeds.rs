@@ -1,4 +1,4 @@
-//! Whether scouts can answer a query, and where their pass begins.
+//! Whether scouts or hubs can serve a query, and where their pass begins.
 
 use contrail_machine::Span;
 use contrail_plans::{Extent, Job, Method, Scouting};
@@ -12,11 +12,30 @@ use crate::failure;
 /// The usual [`Config::scout_from_instructions`](crate::Config). Summaries of so short a span take one core
 /// about 14 s, and serve every later query (`journal/choosing-a-method.md`).
 pub const SCOUT_FROM_INSTRUCTIONS: u64 = 1 << 32;
+/// Hubs are tried from this part of the span that scouts are. A dense flow costs several times what a usual one does.
+const HUBS_FROM_DIVISOR: u64 = 4;
 /// Each may cost a scout of its own.
 const SEEDS_MAX: u64 = 64;
 
 /// `ends` are the extents of the job's sources and sinks.
-pub(crate) async fn scouting(
+pub(crate) async fn allow_shortcuts(
+    recording: &Recording,
+    job: &mut Job,
+    ends: [Extent; 2],
+    from_instructions: u64,
+) -> Result<(), Failure> {
+    // Its seeds are many, and each of its two passes must keep its direction.
+    if job.query.ends {
+        return Ok(());
+    }
+    job.scouting = scouting(recording, job, ends, from_instructions).await?;
+    if job.span().len() >= from_instructions / HUBS_FROM_DIVISOR {
+        job.allow_hubs(ends);
+    }
+    Ok(())
+}
+
+async fn scouting(
     recording: &Recording,
     job: &Job,
     ends: [Extent; 2],

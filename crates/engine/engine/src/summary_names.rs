@@ -5,7 +5,7 @@
 
 use contrail_machine::{InstructionCount, Span};
 use contrail_query::Policy;
-use contrail_scheduler::Series;
+use contrail_scheduler::{Direction, Series};
 
 use crate::{EDITION, Trust};
 
@@ -14,12 +14,14 @@ const RUN_DIGITS: usize = 64;
 const HASH_DIGITS: usize = 32;
 /// No edition has had fewer.
 const FIELDS_MIN: usize = 8;
+const HUBS: [Option<Direction>; 3] = [None, Some(Direction::Forward), Some(Direction::Backward)];
 
 pub(crate) fn name(series: Series, Span { start, end }: Span, hash: u128, trust: Trust) -> String {
-    let Series { run, policy, sinks, shared_until } = series;
+    let Series { run, policy, sinks, shared_until, hubs } = series;
+    let hubs = HUBS.iter().position(|known| *known == hubs).expect("it lists all");
     let (run, [shared_until, start, end]) = (hex::encode(run), [shared_until.0, start.0, end.0]);
     let fields = format!(
-        "{EDITION}-{run}-{policy}-{sinks:x}-{shared_until}-{start}-{end}-{hash:0HASH_DIGITS$x}"
+        "{EDITION}-{run}-{policy}-{hubs}{sinks:x}-{shared_until}-{start}-{end}-{hash:0HASH_DIGITS$x}"
     );
     format!("{fields}{}{ENDING}", trust.seal(fields.as_bytes()))
 }
@@ -27,14 +29,16 @@ pub(crate) fn name(series: Series, Span { start, end }: Span, hash: u128, trust:
 /// `None` unless this edition gave the name, and with a seal that is trusted.
 pub(crate) fn parse(text: &str, trust: Trust) -> Option<(Series, Span, u128)> {
     let fields: Vec<&str> = text.split('-').collect();
-    let [EDITION, run, policy, sinks, shared_until, start, end, sealed_hash] = fields[..] else {
+    let [EDITION, run, policy, kind, shared_until, start, end, sealed_hash] = fields[..] else {
         return None;
     };
+    let (hubs, sinks) = kind.split_at_checked(1)?;
     let series = Series {
         run: hex::decode(run).ok()?.try_into().ok()?,
         policy: Policy::ALL.into_iter().find(|known| known.name() == policy)?,
         sinks: u128::from_str_radix(sinks, 16).ok()?,
         shared_until: InstructionCount(shared_until.parse().ok()?),
+        hubs: *HUBS.get(hubs.parse::<usize>().ok()?)?,
     };
     let span = Span::new(start.parse().ok()?, end.parse().ok()?);
     let hash = u128::from_str_radix(sealed_hash.get(..HASH_DIGITS)?, 16).ok()?;

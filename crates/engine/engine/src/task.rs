@@ -18,7 +18,7 @@ use bytes::Bytes;
 use contrail_executor::{Executor, Exit};
 use contrail_machine::{InstructionCount, Span};
 use contrail_plans::{DueOutputs, Duty, Grant, OutputKind, Work, decode_grant};
-use contrail_recording::{InBulk, MANIFEST_NAME, REQUESTS_TO_A_STORE, RecordingId};
+use contrail_recording::{REQUESTS_TO_A_STORE, RecordingId};
 use contrail_scheduler::{
     Blob, BlobId, Failure, Output, Phase, Position, ReplayOrder, Stored, TICK, TaskError,
     policy::SHORT_TRIAL_COST,
@@ -28,11 +28,11 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream,
 };
-use object_store::GetOptions;
+use rand::seq::SliceRandom;
 use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
-    Objects,
+    Fate, Objects,
     allowance::Allowance,
     calls::{Calls, Cost},
     driver::Driver,
@@ -43,6 +43,7 @@ use crate::{
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
     stalls::{Expectation, Stall, StallWatch},
     task_files::TaskFiles,
+    task_reads::TaskReads,
     with_causes,
 };
 
@@ -53,6 +54,8 @@ pub(crate) enum Control {
     Grow(u64),
     StopAt(InstructionCount),
     Supply(Blob),
+    /// The kill that follows is for the task's memory.
+    Preempted,
     Kill,
 }
 
@@ -76,8 +79,14 @@ struct Session {
     /// For a replay, what its summaries take so far.
     sealed_bytes: u64,
     calls: Calls,
+    reads: Arc<TaskReads>,
+    /// See [`Reads::blocked`](contrail_scheduler::Reads::blocked).
+    blocked: Duration,
     /// The executor's CPU time when the task began, and when it was last counted.
     cpu: [Duration; 2],
+    /// What it has cost since it began, or since it last sealed.
+    unsettled_cpu: Duration,
+    is_preempted: bool,
     is_suspended: bool,
     /// It has filled its reservation, and the scheduler has been asked for more.
     awaits_memory: bool,
@@ -111,8 +120,6 @@ const INLINE_BYTES_MAX: usize = 64 << 10;
 const FILES_FETCHED_AT_ONCE: usize = 8;
 /// Most items are small, so their time goes into round trips.
 const ITEMS_FETCHED_AT_ONCE: usize = 16;
-/// The store's limit on a chunk is far lower. This only keeps a hostile store from filling the memory.
-const OBJECT_BYTES_MAX: u64 = 256 << 20;
 const STALLED: &str = "an executor has stalled";
 
 pub(crate) async fn run(
@@ -166,9 +173,11 @@ impl Session {
         let calls = Calls::new(executor.clone());
         let (cpu, nonce) = ([executor.usage().cpu; 2], rand::random());
         let unsealed = grant.task.work.span().filter(|_| grant.task.work.is_replay());
-        let due = DueOutputs::of(&grant.task.work);
+        let due = DueOutputs::of(&grant.job, &grant.task.work);
         let stall_watch = StallWatch::new(lock(&driver.stalls).limit_ticks(Stall::of(&grant)));
         Session {
+            reads: Arc::new(TaskReads::new(grant.read_level)),
+            blocked: Duration::ZERO,
             driver,
             grant,
             executor,
@@ -181,6 +190,8 @@ impl Session {
             sealed_bytes: 0,
             calls,
             cpu,
+            unsettled_cpu: Duration::ZERO,
+            is_preempted: false,
             is_suspended: false,
             awaits_memory: false,
             stall_watch,
@@ -197,14 +208,22 @@ impl Session {
         mut self,
         controls: &mut mpsc::UnboundedReceiver<Control>,
     ) -> (Result<(), TaskError>, Option<Executor>) {
+        let mut is_killed = false;
         let outcome = match self.prepare(controls).await {
             Ok(early) => {
                 let later = stream::poll_fn(|context| controls.poll_recv(context));
-                self.converse(stream::iter(early).chain(later)).await
+                let all = stream::iter(early).chain(later);
+                self.converse(all.inspect(|it| is_killed |= matches!(it, Control::Kill))).await
             }
             Err(error) => Some(Err(error)),
         };
         self.report(None);
+        self.settle(match outcome {
+            Some(Ok(())) => Fate::Kept,
+            _ if self.is_preempted => Fate::Preempted,
+            _ if is_killed => Fate::Withdrawn,
+            _ => Fate::Failed,
+        });
         if matches!(outcome, Some(Err(TaskError::Failed(Failure::OverBudget(_))))) {
             self.driver.empty_caches_if_disk_is_full().await;
         }
@@ -395,6 +414,7 @@ impl Session {
                 let fetch = async move { Ok((frontier, fetch_files(&driver, &task.work).await?)) };
                 self.frontier_fetch = Some(fetch.boxed());
             }
+            Control::Preempted => self.is_preempted = true,
             Control::Kill => self.executor.kill(),
         }
     }
@@ -430,8 +450,8 @@ impl Session {
                 (self.unsealed).is_some_and(|rest| at.max(rest.start) <= end && end <= rest.end)
             }
             FromExecutor::Inline(kind) => self.due.take(kind) && payload.len() <= INLINE_BYTES_MAX,
-            FromExecutor::Saved(kind, _) => {
-                work.saves() && kind != OutputKind::Note && self.due.take(kind)
+            FromExecutor::Saved(_) => {
+                matches!(work, Work::Save { .. }) && self.due.take(OutputKind::Result)
             }
             FromExecutor::Written { content, bytes, .. } => {
                 self.created.written_bytes() == Some(bytes)
@@ -492,7 +512,7 @@ impl Session {
             }
             FromExecutor::Position(..) | FromExecutor::Done(_) | FromExecutor::Echo => return,
             FromExecutor::Inline(kind) => (kind, Blob::Inline(payload)),
-            FromExecutor::Saved(kind, saved) => (kind, Blob::Saved(saved, None)),
+            FromExecutor::Saved(saved) => (OutputKind::Result, Blob::Saved(saved, None)),
             FromExecutor::Written { content, bytes, hash } => {
                 let Some(file) = self.created.finish(bytes) else { return };
                 match content {
@@ -508,16 +528,32 @@ impl Session {
                             hash,
                             Some((self.grant.job.series.owner_of(span), span)),
                         );
-                        let mut statistics = lock(&self.driver.statistics);
-                        statistics.instructions_logged += span.len();
-                        statistics.summary_bytes_sealed += bytes;
-                        drop(statistics);
+                        self.count_summary(span, bytes);
                         return self.emit(Output::Summary(span, file));
                     }
                 }
             }
         };
         self.emit(kind.of(blob));
+    }
+
+    fn count_summary(&mut self, span: Span, bytes: u64) {
+        self.settle(Fate::Kept);
+        let mut statistics = lock(&self.driver.statistics);
+        statistics.instructions_logged += span.len();
+        statistics.summary_bytes_sealed += bytes;
+        let series = statistics.series_of(&self.grant.job);
+        series.instructions_logged += span.len();
+        series.summaries += 1;
+    }
+
+    fn settle(&mut self, fate: Fate) {
+        let (work, cpu) = (&self.grant.task.work, std::mem::take(&mut self.unsettled_cpu));
+        let mut statistics = lock(&self.driver.statistics);
+        *statistics.settled.entry((work.name(), fate)).or_default() += cpu;
+        if work.is_replay() {
+            statistics.series_of(&self.grant.job).cpu += cpu;
+        }
     }
 
     fn emit(&self, output: Output) {
@@ -531,7 +567,9 @@ impl Session {
         let all_bytes = statistics.resident_bytes.values().sum();
         statistics.peak_memory_bytes = statistics.peak_memory_bytes.max(all_bytes);
         let own = statistics.tasks.entry(self.activity).or_default();
-        own.cpu += usage.cpu.saturating_sub(std::mem::replace(&mut self.cpu[1], usage.cpu));
+        let spent = usage.cpu.saturating_sub(std::mem::replace(&mut self.cpu[1], usage.cpu));
+        own.cpu += spent;
+        self.unsettled_cpu += spent;
         own.peak_memory_bytes = own.peak_memory_bytes.max(usage.resident_bytes);
         let start = self.grant.task.work.span().map(|span| span.start);
         let activity = position.map_or(self.activity, |position| match position.phase {
@@ -544,17 +582,22 @@ impl Session {
         }
         drop(statistics);
         let cpu = usage.cpu.saturating_sub(self.cpu[0]);
-        self.driver.with_peer(|peer| peer.task_advanced(self.grant.id, cpu, position));
+        let fetching = self.calls.take_fetching_time();
+        if !self.is_suspended {
+            self.blocked += fetching.saturating_sub(spent);
+        }
+        self.driver.with_peer(|peer| {
+            peer.task_read(self.grant.id, self.reads.count(self.blocked));
+            peer.task_advanced(self.grant.id, cpu, position);
+        });
     }
 
     fn answer(&mut self, number: u64, call: Call, payload: Bytes, cost: Cost) {
-        let reply = move |reply, payload: &[u8], file| {
-            frame(&ToExecutor::Reply(number, reply), payload, file)
-        };
+        let reply = move |reply, file| frame(&ToExecutor::Reply(number, reply), &[], file);
         let with_bytes = move |outcome: Result<Option<Bytes>, String>| match outcome {
-            Ok(Some(bytes)) => reply(Reply::Done, &bytes, None),
-            Ok(None) => reply(Reply::NotFound, &[], None),
-            Err(reason) => reply(Reply::Failed(reason), &[], None),
+            Ok(Some(bytes)) => reply(Reply::Done, None).followed_by(bytes),
+            Ok(None) => reply(Reply::NotFound, None).into(),
+            Err(reason) => reply(Reply::Failed(reason), None).into(),
         };
         let written = |outcome| match outcome {
             Ok(()) => Reply::Done,
@@ -575,7 +618,7 @@ impl Session {
         match call {
             Call::Open(_) | Call::OpenItem(..) | Call::Create => {
                 let (verdict, file) = self.open_or_create(&call);
-                self.calls.send(cost, async move { reply(verdict, &[], file) });
+                self.calls.send(cost, async move { reply(verdict, file) });
             }
             Call::AwaitFrontier => {
                 self.frontier_call = Some(number);
@@ -583,6 +626,7 @@ impl Session {
             }
             Call::ReadRecording { name, in_bulk } => {
                 let (recording, followed) = (self.recording.clone(), desk().map(|it| it.length()));
+                let reads = self.reads.clone();
                 let read = async move {
                     // A follower goes from one length to the next within one task.
                     let recording = match followed {
@@ -591,18 +635,19 @@ impl Session {
                         ),
                         None => recording,
                     };
-                    read_recording(recording, &name, in_bulk).await
+                    reads.read(recording, &name, in_bulk).await
                 };
                 self.calls.send(cost, read.map(with_bytes));
             }
             Call::Follower(call) => {
                 let desk = desk().ok_or_else(|| "the stream is not on this node".to_owned());
-                let answer = desk.and_then(|desk| desk.answer(call, &self.grant));
+                let idle_cores = self.driver.with_peer(|peer| peer.idle_cores());
+                let answer = desk.and_then(|desk| desk.answer(call, &self.grant, idle_cores));
                 self.calls.send(cost, async move { with_bytes(answer.map(|it| Some(it.into()))) });
             }
             Call::PrefetchGraph(reads) => self.calls.send(cost, async move {
                 driver.graphs.prefetch((id, policy), &reads, queue).await;
-                reply(Reply::Done, &[], None)
+                reply(Reply::Done, None)
             }),
             Call::ReadGraph(reads) => {
                 self.calls.send(cost, async move {
@@ -610,11 +655,11 @@ impl Session {
                 });
             }
             Call::WriteGraph { name } if may_write => self.calls.send(cost, async move {
-                reply(written(driver.graphs.write(id, policy, &name, payload).await), &[], None)
+                reply(written(driver.graphs.write(id, policy, &name, payload).await), None)
             }),
             Call::Publish(outcome) if self.grant.job.is_link() => {
                 self.calls.send(cost, async move {
-                    reply(written(driver.graphs.publish((id, policy), outcome).await), &[], None)
+                    reply(written(driver.graphs.publish((id, policy), outcome).await), None)
                 })
             }
             Call::WriteGraph { .. } | Call::Publish(_) => {
@@ -663,6 +708,7 @@ async fn gather_inputs(
         Work::Inspect { .. } | Work::Follow { .. } | Work::Scouting { .. } | Work::Sweep { .. } => {
             Some(grant.job.layout.recording)
         }
+        _ if grant.job.may_run_guest_for_hubs(&grant.task.work) => Some(grant.job.layout.recording),
         Work::Read { .. } => grant.job.replayed_by_read().map(|_| grant.job.layout.recording),
         _ => None,
     };
@@ -686,6 +732,8 @@ async fn fetch_files(driver: &Arc<Driver>, work: &Work) -> Result<Inputs, TaskEr
             None => files.push(file),
         }
     }
+    // All tasks of a step list their items in one order, and would go from holder to holder together.
+    items.shuffle(&mut rand::rng());
     let copies = stream::iter(files).map(|file| copy(driver.clone(), file));
     let files = copies.buffer_unordered(FILES_FETCHED_AT_ONCE).try_collect().await?;
     let mut inputs = Inputs { local, files, ..Inputs::default() };
@@ -719,31 +767,4 @@ async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), Temporar
         copy = write_at(copy, piece, at).await?;
     }
     Ok(((file.node.0, file.id.0), driver.files.hold(copy)))
-}
-
-async fn read_recording(
-    recording: Option<Objects>,
-    name: &str,
-    in_bulk: bool,
-) -> Result<Option<Bytes>, String> {
-    let store = match recording.ok_or("this task may not read the recording")? {
-        // Its store may have the chunks of other recordings too.
-        Objects::Of(recording) if !recording.names(name) => return Ok(None),
-        // The folder of a run that grows may have a longer one by now.
-        Objects::Of(recording) if name == MANIFEST_NAME => {
-            return Ok(Some(recording.manifest().stored().clone()));
-        }
-        Objects::Of(recording) => recording.store(),
-        Objects::All(store) => store,
-    };
-    let mut options = GetOptions::default();
-    if in_bulk {
-        options.extensions.insert(InBulk);
-    }
-    match store.get_opts(&name.into(), options).await {
-        Ok(object) if object.meta.size > OBJECT_BYTES_MAX => Ok(None),
-        Ok(object) => object.bytes().await.map(Some).map_err(|error| with_causes(&error)),
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
-        Err(error) => Err(with_causes(&error)),
-    }
 }

@@ -394,8 +394,8 @@ async fn link_failure_under(executor: fn(Channel)) -> Failure {
 async fn a_task_that_makes_other_outputs_than_its_work_calls_for_fails_its_job() {
     use OutputKind::{Carried, Note, Text};
     let liars: [fn(Channel); 4] = [
-        |it| make_up(&it, &["mark live"], [Carried { is_empty: false }].into_iter()),
-        |it| make_up(&it, &["extract"], [Text { length: 1 }].into_iter()),
+        |it| make_up(&it, &["join"], [Carried { is_empty: false }].into_iter()),
+        |it| make_up(&it, &["prepare"], [Text { length: 1 }].into_iter()),
         |it| make_up(&it, &["write bucket"], [].into_iter()),
         |it| make_up(&it, &["publish"], [Note].into_iter()),
     ];

@@ -30,15 +30,21 @@ pub(crate) fn to_json(entries: &[TraceEntry], name_of: &dyn Fn(NodeId) -> String
                 open.insert(*task, (*worker, own.len()));
                 own.push(Slice { name, start: *at, end: last, details });
             }
-            Event::Ended { task, .. } | Event::Withdrawn { task } => {
+            Event::Ended { task, cpu, reads, sealed, .. } | Event::Withdrawn { task, cpu, reads, sealed } => {
                 let Some((worker, index)) = open.remove(task) else { continue };
                 let slice = &mut slices.entry(worker).or_default()[index];
                 slice.end = *at;
-                if let Event::Ended { ran, cpu, problem, .. } = event {
+                slice.details["cpu_seconds"] = cpu.as_secs_f64().into();
+                slice.details["blocked_seconds"] = reads.blocked.as_secs_f64().into();
+                slice.details["read_bytes"] = reads.bytes.into();
+                slice.details["fetched_bytes"] = reads.fetched_bytes.into();
+                if let Some(sealed) = sealed {
+                    slice.details["sealed"] = sealed.to_string().into();
+                }
+                if let Event::Ended { ran, problem, .. } = event {
                     let waited = at.saturating_sub(slice.start).saturating_sub(*ran);
                     slice.start += waited;
                     slice.details["waited_seconds"] = waited.as_secs_f64().into();
-                    slice.details["cpu_seconds"] = cpu.as_secs_f64().into();
                     slice.details["problem"] = problem.clone().into();
                 } else {
                     slice.details["problem"] = "withdrawn".into();

@@ -96,7 +96,7 @@ impl Channel {
     /// Fails once the front has gone.
     pub fn send(&self, frame: Frame) -> io::Result<()> {
         let _turn = lock(&self.0.sending);
-        Outgoing::new(frame).write(self.0.socket.as_fd())
+        Outgoing::from(frame).write(self.0.socket.as_fd())
     }
 
     /// `None` once the front has gone.

@@ -29,10 +29,12 @@ pub struct Frame {
     pub file: Option<File>,
 }
 
-/// A frame that is partly written.
+/// A frame that is to be written, or partly is.
 #[derive(Debug)]
-pub(crate) struct Outgoing {
+pub struct Outgoing {
     frame: Frame,
+    /// The receiver gets these at the end of the frame's bytes.
+    rest: Bytes,
     /// Counts the header too.
     sent: usize,
 }
@@ -47,18 +49,28 @@ pub(crate) struct Incoming {
     received: usize,
 }
 
-impl Outgoing {
-    pub(crate) fn new(frame: Frame) -> Outgoing {
-        Outgoing { frame, sent: 0 }
+impl Frame {
+    /// One frame with both, for which `rest` is not copied.
+    pub fn followed_by(self, rest: Bytes) -> Outgoing {
+        Outgoing { frame: self, rest, sent: 0 }
     }
+}
 
+impl From<Frame> for Outgoing {
+    fn from(frame: Frame) -> Outgoing {
+        frame.followed_by(Bytes::new())
+    }
+}
+
+impl Outgoing {
     /// Succeeds once the whole frame is written.
     pub(crate) fn write(&mut self, socket: BorrowedFd<'_>) -> io::Result<()> {
         let Frame { bytes, file } = &mut self.frame;
-        let header = (bytes.len() as u64).to_ne_bytes();
-        while self.sent < HEADER_BYTES + bytes.len() {
-            let in_header = self.sent.min(HEADER_BYTES);
-            let rest = [&header[in_header..], &bytes[self.sent - in_header..]].map(IoSlice::new);
+        let len = bytes.len() + self.rest.len();
+        let header = (len as u64).to_ne_bytes();
+        while self.sent < HEADER_BYTES + len {
+            let mut unsent = &mut [&header[..], bytes, &self.rest].map(IoSlice::new)[..];
+            IoSlice::advance_slices(&mut unsent, self.sent);
             let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
             let descriptor = file.as_ref().map(File::as_fd);
             let mut control = SendAncillaryBuffer::new(&mut space);
@@ -66,7 +78,7 @@ impl Outgoing {
                 assert!(control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice())));
             }
             self.sent +=
-                retry_on_intr(|| sendmsg(socket, &rest, &mut control, SendFlags::NOSIGNAL))?;
+                retry_on_intr(|| sendmsg(socket, unsent, &mut control, SendFlags::NOSIGNAL))?;
             *file = None;
         }
         Ok(())

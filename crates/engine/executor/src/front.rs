@@ -131,10 +131,10 @@ fn report(exit: &watch::Sender<Option<Exit>>, how: Exit) {
 impl Executor {
     /// Fails if the executor has ended. If the call is cancelled, the frame is either not sent at
     /// all or finished by the next call.
-    pub async fn send(&self, frame: Frame) -> io::Result<()> {
+    pub async fn send(&self, frame: impl Into<Outgoing>) -> io::Result<()> {
         let Handle { socket, outgoing, process, .. } = &*self.0;
         let mut outgoing = outgoing.lock().await;
-        for next in [Some(Outgoing::new(frame)), None] {
+        for next in [Some(frame.into()), None] {
             if let Some(current) = &mut *outgoing {
                 let write = || {
                     process.iter().for_each(|process| process.expect_activity());

@@ -17,10 +17,10 @@ mod usage;
 
 pub use allocator::{release_memory, tune_allocator, tune_front_allocator};
 pub use child::{Channel, enter};
-pub use frame::Frame;
+pub use frame::{Frame, Outgoing};
 pub use front::{Executor, Exit, Launcher};
 pub use mapping::{
-    admit_writers, exclude_writers, excludes_writers, is_resident, major_faults, map,
+    absent_pieces, admit_writers, exclude_writers, excludes_writers, major_faults, map,
 };
 pub use sandbox::sandbox_status;
 pub use usage::Usage;

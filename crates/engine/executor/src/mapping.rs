@@ -12,18 +12,19 @@ pub fn map(file: &File) -> io::Result<Bytes> {
     Ok(Bytes::from_owner(unsafe { Mmap::map(file) }?))
 }
 
-/// Whether every page of some mapped bytes is in memory, so that reading them needs no disk.
-pub fn is_resident(bytes: &Bytes) -> bool {
-    if bytes.is_empty() {
-        return true;
-    }
+/// The pieces of some mapped bytes that have a page which is not in memory, by number. The bytes begin at the start of
+/// a page, and a piece is whole pages.
+pub fn absent_pieces(bytes: &Bytes, piece_bytes: usize) -> Vec<usize> {
     let page_size = rustix::param::page_size();
-    let before = bytes.as_ptr().addr() % page_size;
-    let (start, len) = (bytes.as_ptr().wrapping_sub(before), before + bytes.len());
-    let mut pages = vec![0_u8; len.div_ceil(page_size)];
+    let mut pages = vec![0_u8; bytes.len().div_ceil(page_size)];
+    let start = bytes.as_ptr().cast_mut().cast();
     // SAFETY: the kernel reads nothing at `start`, and writes one byte for each page.
-    let result = unsafe { libc::mincore(start.cast_mut().cast(), len, pages.as_mut_ptr()) };
-    result == 0 && pages.iter().all(|page| page & 1 == 1)
+    if unsafe { libc::mincore(start, bytes.len(), pages.as_mut_ptr()) } != 0 {
+        pages.fill(0);
+    }
+    let pieces = pages.chunks(piece_bytes / page_size).enumerate();
+    let is_absent = |pages: &[u8]| pages.iter().any(|page| page & 1 == 0);
+    pieces.filter_map(|(number, pages)| is_absent(pages).then_some(number)).collect()
 }
 
 /// How often this process has had to wait for a mapped page to be read from a disk.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_executor::{Channel, Executor, Exit, Frame, Launcher, is_resident, map};
+use contrail_executor::{Channel, Executor, Exit, Frame, Launcher, absent_pieces, map};
 use tokio::time::{sleep, timeout};
 
 const PROBE: &str = env!("CARGO_BIN_EXE_executor-probe");
@@ -71,7 +71,9 @@ async fn frames_of_any_size_arrive_in_order_with_their_files_though_receiving_is
     for executor in [probe().await, Launcher::Thread(echo).spawn(PATIENCE).await.unwrap()] {
         let send = async {
             for len in lens {
-                executor.send(frame(len)).await.unwrap();
+                let mut first = frame(len);
+                let rest = first.bytes.split_off([0, len / 2, len + 5][len % 3]);
+                executor.send(first.followed_by(rest)).await.unwrap();
             }
         };
         let receive = async {
@@ -289,12 +291,13 @@ async fn an_executor_keeps_to_its_limit_while_the_front_alone_is_paused() {
 }
 
 #[test]
-fn a_mapping_is_resident_only_while_all_its_pages_are_cached() {
+fn a_piece_of_a_mapping_is_absent_unless_all_its_pages_are_cached() {
     let mut file = tempfile::tempfile().unwrap();
-    assert!(is_resident(&map(&file).unwrap()));
-    file.write_all(&[1; 10_000]).unwrap();
+    assert!(absent_pieces(&map(&file).unwrap(), 1 << 16).is_empty());
+    file.write_all(&[1; 70_000]).unwrap();
     file.write_all_at(&[1], 64 * MIB).unwrap();
     let bytes = map(&file).unwrap();
-    assert!(is_resident(&bytes.slice(100..10_000)));
-    assert!(!is_resident(&bytes), "the hole has never been read");
+    let absent = absent_pieces(&bytes, 1 << 16);
+    assert!(!absent.contains(&0) && !absent.contains(&1024));
+    assert!(absent.contains(&512), "the hole has never been read");
 }

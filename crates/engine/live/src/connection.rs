@@ -13,7 +13,10 @@ use rustix::{
     net::sockopt,
 };
 
-use crate::control::{Ends, SocketOption};
+use crate::{
+    control::{Ends, SocketOption},
+    tls::Session,
+};
 
 /// A guest that sends more than this ahead of a peer is made to wait.
 const MOST_UNSENT_BYTES: usize = 4 << 20;
@@ -24,6 +27,11 @@ const MOST_UNACKNOWLEDGED_BYTES: usize = 128 << 10;
 #[derive(Debug)]
 pub(crate) struct Connection {
     socket: TcpStream,
+    tls: Option<Box<Session>>,
+    /// Its end may be that of the guest, and not of a message, so TLS must not vouch for it.
+    may_be_cut: bool,
+    /// What the peer has done wrong in TLS, until the user has been told.
+    pub(crate) complaint: Option<String>,
     pub(crate) peer: SocketAddr,
     pub(crate) origin: Origin,
     /// Whether it is in line to be served.
@@ -84,7 +92,12 @@ pub(crate) enum Input<'a> {
 }
 
 impl Connection {
-    pub(crate) fn new(socket: TcpStream, peer: SocketAddr, origin: Origin) -> Connection {
+    pub(crate) fn new(
+        socket: TcpStream,
+        peer: SocketAddr,
+        origin: Origin,
+        tls: Option<Session>,
+    ) -> Connection {
         _ = socket.set_nodelay(true);
         let is_unserved = origin == Origin::Accepted;
         if is_unserved {
@@ -92,6 +105,9 @@ impl Connection {
         }
         Connection {
             socket,
+            tls: tls.map(Box::new),
+            may_be_cut: false,
+            complaint: None,
             peer,
             origin,
             is_queued: false,
@@ -120,12 +136,18 @@ impl Connection {
         if event.is_error()
             && let Ok(Some(error)) = self.socket.take_error()
         {
-            self.fail(error.kind());
+            self.fail(&error);
         }
     }
 
-    /// `None` while it is still being dialled.
-    pub(crate) fn ends(&self) -> io::Result<Option<Ends>> {
+    /// `None` while it is still being dialled, which includes a handshake.
+    pub(crate) fn ends(&mut self) -> io::Result<Option<Ends>> {
+        if self.tls.is_some() && self.socket.peer_addr().is_ok() {
+            self.flush();
+        }
+        if self.tls.as_ref().is_some_and(|tls| tls.is_handshaking()) {
+            return self.failure.map_or(Ok(None), |failure| Err(failure.into()));
+        }
         let peer = match (self.failure, self.socket.peer_addr()) {
             // Only a connection that was made can be reset.
             (Some(ErrorKind::ConnectionReset | ErrorKind::BrokenPipe), _) => self.peer,
@@ -173,6 +195,15 @@ impl Connection {
         self.may_have_input && self.socket.peek(&mut [0]).is_ok_and(|count| count > 0)
     }
 
+    /// Whether the peer has sent bytes that a guest which has closed it will never read.
+    pub(crate) fn has_unwanted_input(&mut self) -> bool {
+        match &mut self.tls {
+            // TLS has messages of its own.
+            Some(tls) => tls.read(&self.socket, &mut [0]).is_ok_and(|count| count > 0),
+            None => self.has_input(),
+        }
+    }
+
     /// Whether its peer could be served, if the guest were free.
     pub(crate) fn is_live_client(&self) -> bool {
         self.origin == Origin::Accepted && self.output != Output::Closed && self.failure.is_none()
@@ -187,10 +218,6 @@ impl Connection {
         self.is_unserved
     }
 
-    pub(crate) fn may_be_unread(&self) -> bool {
-        self.is_live_client() && (self.is_unserved || self.is_unanswered)
-    }
-
     pub(crate) fn waits_for_the_guest(&self) -> bool {
         self.is_unanswered || self.is_paused || self.has_input()
     }
@@ -201,7 +228,11 @@ impl Connection {
         // and Linux raises no further event for the rest.
         let mut length = 0;
         while length < buffer.len() {
-            match self.socket.read(&mut buffer[length..]) {
+            let outcome = match &mut self.tls {
+                Some(tls) => tls.read(&self.socket, &mut buffer[length..]),
+                None => self.socket.read(&mut buffer[length..]),
+            };
+            match outcome {
                 Ok(count @ 1..) => length += count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.may_have_input = false;
@@ -209,7 +240,7 @@ impl Connection {
                 }
                 outcome => {
                     if let Err(error) = &outcome {
-                        self.fail(error.kind());
+                        self.fail(error);
                     }
                     // The next call finds the end again, once the guest has had these bytes.
                     if length > 0 {
@@ -228,7 +259,8 @@ impl Connection {
     }
 
     pub(crate) fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
+        let is_encrypting = self.tls.as_ref().is_some_and(|tls| tls.has_unsent());
+        !self.unsent.is_empty() || is_encrypting && self.failure.is_none()
     }
 
     /// Whether a third of the socket's buffer is free. If not, an event will say when it is.
@@ -269,15 +301,15 @@ impl Connection {
         self.is_unanswered = false;
         self.note_served();
         if self.unsent.is_empty() {
-            let written = match write_some(&self.socket, bytes) {
+            let written = match write_some(&self.socket, &mut self.tls, bytes) {
                 Ok(written) => written,
-                Err(error) => return self.fail(error.kind()),
+                Err(error) => return self.fail(&error),
             };
             self.unacknowledged += written;
             bytes = &bytes[written..];
-            if !bytes.is_empty() {
+            self.unsent.extend(bytes);
+            if self.has_unsent() {
                 self.progressed_at = Instant::now();
-                self.unsent.extend(bytes);
                 self.choose_how_to_close();
             }
         } else {
@@ -299,14 +331,20 @@ impl Connection {
     }
 
     pub(crate) fn flush(&mut self) {
-        if self.unsent.is_empty() {
+        let was_behind = self.has_unsent();
+        if let (Some(tls), None) = (&mut self.tls, self.failure)
+            && let Err(error) = tls.advance(&self.socket)
+        {
+            return self.fail(&error);
+        }
+        if !was_behind {
             return;
         }
         while !self.unsent.is_empty() {
-            let written = match write_some(&self.socket, self.unsent.as_slices().0) {
+            let written = match write_some(&self.socket, &mut self.tls, self.unsent.as_slices().0) {
                 Ok(0) => return,
                 Ok(written) => written,
-                Err(error) => return self.fail(error.kind()),
+                Err(error) => return self.fail(&error),
             };
             self.unsent.drain(..written);
             self.unacknowledged += written;
@@ -320,9 +358,24 @@ impl Connection {
     pub(crate) fn end_output(&mut self, output: Output) {
         self.note_served();
         self.output = self.output.max(output);
-        if self.output == Output::ShutDown && self.unsent.is_empty() && self.failure.is_none() {
+        if self.output != Output::Open
+            && self.unsent.is_empty()
+            && self.failure.is_none()
+            && let Some(tls) = &mut self.tls
+        {
+            match if self.may_be_cut { Ok(()) } else { tls.end(&self.socket) } {
+                Ok(()) => self.choose_how_to_close(),
+                Err(error) => self.fail(&error),
+            }
+        }
+        if self.output == Output::ShutDown && !self.has_unsent() && self.failure.is_none() {
             _ = self.socket.shutdown(Shutdown::Write);
         }
+    }
+
+    /// The guest is about to end, or has.
+    pub(crate) fn note_guests_end(&mut self) {
+        self.may_be_cut |= self.output == Output::Open;
     }
 
     /// For a guest that closes it. If its program had left bytes unread, it would abort instead.
@@ -337,8 +390,13 @@ impl Connection {
         reset_when_closed(&self.socket);
     }
 
-    fn fail(&mut self, reason: ErrorKind) {
-        self.failure.get_or_insert(reason);
+    fn fail(&mut self, error: &io::Error) {
+        if error.kind() == ErrorKind::InvalidData && self.failure.is_none() {
+            self.complaint = Some(error.to_string());
+            // Nothing that follows can be trusted.
+            self.input_has_ended = true;
+        }
+        self.failure.get_or_insert(error.kind());
         self.unsent = VecDeque::new();
         self.may_have_input = true;
     }
@@ -349,10 +407,18 @@ pub(crate) fn reset_when_closed(socket: &TcpStream) {
 }
 
 /// Writes until the socket is full, after which it will raise an event when it has room.
-fn write_some(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+fn write_some(
+    mut socket: &TcpStream,
+    tls: &mut Option<Box<Session>>,
+    bytes: &[u8],
+) -> io::Result<usize> {
     let mut written = 0;
     while written < bytes.len() {
-        match socket.write(&bytes[written..]) {
+        let outcome = match tls {
+            Some(tls) => tls.write(socket, &bytes[written..]),
+            None => socket.write(&bytes[written..]),
+        };
+        match outcome {
             Err(error) if error.kind() == ErrorKind::WouldBlock => break,
             count => written += count?,
         }
@@ -370,7 +436,8 @@ mod tests {
         let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (socket, peer) = listener.accept().unwrap();
         socket.set_nonblocking(true).unwrap();
-        let mut connection = Connection::new(TcpStream::from_std(socket), peer, Origin::Accepted);
+        let mut connection =
+            Connection::new(TcpStream::from_std(socket), peer, Origin::Accepted, None);
         while !connection.is_full() {
             connection.send(&[0; 1 << 16]);
         }

@@ -13,9 +13,8 @@ pub(crate) enum Version {
     /// The guest sees only its clients' bytes.
     #[default]
     None,
+    /// It also hears of its connections, and gets timeouts. It has no files.
     One,
-    Two,
-    Three,
     Four,
 }
 
@@ -45,8 +44,6 @@ pub(crate) enum Request<'a> {
     Resume(Channel),
     /// The guest wants the contents of a file.
     Read(Channel),
-    /// The guest is about to write to the file with this path.
-    Write(&'a str),
     /// The guest's kernel has refused its program a change to this path.
     ReadOnly(&'a str),
     Unsupported(&'a str),
@@ -102,6 +99,8 @@ pub(crate) enum Notice {
     },
     /// This many messages follow at once.
     Ready(usize),
+    /// The answer to a change of a file: a count of bytes, or Linux's number of an error.
+    Changed(Result<usize, i32>),
     Timer,
     Alarm,
     /// The wall clock is now this many nanoseconds ahead of the guest's readings.
@@ -124,8 +123,6 @@ impl Request<'_> {
         let channel = || rest.parse().ok().map(Channel);
         Some(match verb {
             "start" if rest == "1" => Request::Start(Version::One),
-            "start" if rest == "2" => Request::Start(Version::Two),
-            "start" if rest == "3" => Request::Start(Version::Three),
             "start" if rest == "4" => Request::Start(Version::Four),
             "wait" => Request::Wait(Duration::from_nanos(rest.parse().ok()?)),
             "alarm" => Request::Alarm(Time(rest.parse().ok()?)),
@@ -150,7 +147,6 @@ impl Request<'_> {
             "pause" => Request::Pause(channel()?),
             "resume" => Request::Resume(channel()?),
             "read" => Request::Read(channel()?),
-            "write" => Request::Write(rest.split_once(' ')?.1),
             "read-only" => Request::ReadOnly(rest),
             "unsupported" => Request::Unsupported(rest),
             _ => return None,
@@ -203,6 +199,8 @@ impl fmt::Display for Notice {
                 write!(formatter, "sent {channel} {count} {window}")
             }
             Notice::Ready(count) => write!(formatter, "ready {count}"),
+            Notice::Changed(Ok(count)) => write!(formatter, "done {count}"),
+            Notice::Changed(Err(number)) => write!(formatter, "error {number}"),
             Notice::Timer => write!(formatter, "timer"),
             Notice::Alarm => write!(formatter, "alarm"),
             Notice::Clock(lead) => write!(formatter, "clock {lead}"),

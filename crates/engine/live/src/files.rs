@@ -16,7 +16,11 @@ use contrail_recording::{FIRST_FILE_CHANNEL, LONGEST_FILE_BY_LINES};
 use rustix::fs::{Mode, OFlags};
 use walkdir::WalkDir;
 
-use crate::{control::Notice, inbox::Inbox, scratch::Scratch};
+use crate::{
+    control::Notice,
+    inbox::Inbox,
+    writable::{Change, Writable, normalized},
+};
 
 const MOST_ENTRIES: usize = 50_000;
 /// A guest holds the whole of each file that it opens in its memory.
@@ -32,7 +36,9 @@ pub struct HostFiles {
     files: Vec<HostFile>,
     /// Those that the guest has asked for, and does not have yet.
     transfers: VecDeque<Transfer>,
-    pub(crate) scratch: Scratch,
+    /// Where the guest may change files, in vain. `guests/kit/linux/kernel/scratch.c` enforces it.
+    scratch: Vec<String>,
+    pub(crate) writable: Writable,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -54,17 +60,28 @@ struct HostFile {
 struct Transfer {
     channel: Channel,
     path: PathBuf,
-    /// `None` before the first piece.
-    file: Option<File>,
+    /// It is opened at the request, since the guest may then move it.
+    file: io::Result<File>,
+    has_begun: bool,
 }
 
 impl HostFiles {
     /// A folder gives all that is in it, but for special files and links that lead out of `paths`.
     ///
     /// The guest may make and change files at and below the `scratch` paths, which need not exist.
-    pub fn list(paths: &[PathBuf], scratch: &[PathBuf]) -> Result<HostFiles, FileError> {
+    /// It also gets the `writable` ones, and its changes there reach the host.
+    pub fn list(
+        paths: &[PathBuf],
+        scratch: &[PathBuf],
+        writable: &[PathBuf],
+    ) -> Result<HostFiles, FileError> {
         let failed = |path: &Path, problem| FileError { path: path.into(), problem };
         let mut listed = HostFiles::default();
+        for path in writable {
+            listed.add_writable(path, scratch).map_err(|error| failed(path, error))?;
+        }
+        let paths =
+            &Vec::from_iter(paths.iter().cloned().chain(listed.writable.paths().map(Into::into)));
         for path in paths {
             listed.roots.push(fs::canonicalize(path).map_err(|error| failed(path, error))?);
         }
@@ -93,7 +110,7 @@ impl HostFiles {
                 } else if kind.is_file() || entry.depth() == 0 {
                     let file = HostFile::of(path, entry.depth() == 0);
                     let file = file.map_err(|error| failed(path, error))?;
-                    files.insert(file.path.clone(), file);
+                    files.insert(normalized(&file.path), file);
                 }
                 if files.len() + listed.folders.len() > MOST_ENTRIES {
                     let problem = format!("that makes over {MOST_ENTRIES} files and folders");
@@ -113,12 +130,36 @@ impl HostFiles {
             if is_folder {
                 listed.folders.insert(name.clone());
             }
-            listed.scratch.declared.push(name);
+            listed.scratch.push(name);
         }
-        let file_paths = listed.files.iter().map(|file| &file.path);
-        let folder_paths = listed.folders.iter().chain(&listed.working_folder);
-        file_paths.chain(folder_paths).for_each(|path| listed.scratch.note_host_path(path));
         Ok(listed)
+    }
+
+    fn add_writable(&mut self, path: &Path, scratch: &[PathBuf]) -> io::Result<()> {
+        let path = normalized(&name_of(path)?);
+        let scratch = scratch.iter().filter_map(|other| Some(normalized(&name_of(other).ok()?)));
+        let mut others = scratch.chain(self.writable.paths().map(Into::into));
+        if let Some(other) = others.find(|it| it.starts_with(&path) || path.starts_with(it)) {
+            return Err(io::Error::other(format!("it overlaps {}", other.display())));
+        }
+        drop(others);
+        self.writable.add(&path)
+    }
+
+    /// `bytes` are those of a write. Gives how many of them were written.
+    pub(crate) fn change(&mut self, change: &Change, bytes: &[u8]) -> io::Result<usize> {
+        let count = self.writable.make(change, bytes)?;
+        // The guest may yet ask for a file that it has moved unread.
+        if let Some((old, new)) = change.moved_paths() {
+            for file in self.files.iter_mut().filter(|file| !file.was_requested) {
+                if let Some(rest) = file.path.strip_prefix(old)
+                    && (rest.is_empty() || rest.starts_with('/'))
+                {
+                    file.path = format!("{new}{rest}");
+                }
+            }
+        }
+        Ok(count)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -131,9 +172,10 @@ impl HostFiles {
             format!("file {channel} {} {} {}", file.size, file.modified_unix_seconds, file.path)
         });
         let folders = self.folders.iter().map(|folder| format!("folder {folder}"));
-        let scratch = self.scratch.declared.iter().map(|path| format!("scratch {path}"));
+        let scratch = self.scratch.iter().map(|path| format!("scratch {path}"));
         let working_folder = self.working_folder.iter().map(|folder| format!("cwd {folder}"));
-        working_folder.chain(folders).chain(files).chain(scratch)
+        let writable = self.writable.paths().map(|path| format!("writable {}", path.display()));
+        working_folder.chain(folders).chain(files).chain(scratch).chain(writable)
     }
 
     /// Each file is sent at most once.
@@ -141,15 +183,19 @@ impl HostFiles {
         let index = channel.0.wrapping_sub(FIRST_FILE_CHANNEL.0) as usize;
         if let Some(file) = self.files.get_mut(index).filter(|file| !file.was_requested) {
             file.was_requested = true;
-            self.transfers.push_back(Transfer { channel, path: (&file.path).into(), file: None });
+            let path = PathBuf::from(&file.path);
+            // A link may have changed since the list was made.
+            let file = resolve(&self.roots, &path).and_then(|path| open(&path));
+            self.transfers.push_back(Transfer { channel, path, file, has_begun: false });
         }
     }
 
     /// Passes on the next piece of the oldest request.
     pub(crate) fn collect(&mut self, inbox: &mut Inbox) -> Result<(), FileError> {
         let Some(mut transfer) = self.transfers.pop_front() else { return Ok(()) };
-        let (channel, is_first) = (transfer.channel, transfer.file.is_none());
-        let piece = transfer.next_piece(&self.roots).map_err(|problem| {
+        let (channel, is_first) =
+            (transfer.channel, !std::mem::replace(&mut transfer.has_begun, true));
+        let piece = transfer.next_piece().map_err(|problem| {
             inbox.notify(Notice::Reset(channel));
             FileError { path: transfer.path.clone(), problem }
         })?;
@@ -182,12 +228,8 @@ impl HostFile {
 }
 
 impl Transfer {
-    fn next_piece(&mut self, roots: &[PathBuf]) -> io::Result<Vec<u8>> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            // A link may have changed since the list was made.
-            None => self.file.insert(open(&resolve(roots, &self.path)?)?),
-        };
+    fn next_piece(&mut self) -> io::Result<Vec<u8>> {
+        let file = self.file.as_mut().map_err(|error| io::Error::other(error.to_string()))?;
         let mut piece = Vec::new();
         file.take(LONGEST_FILE_BY_LINES as u64).read_to_end(&mut piece)?;
         Ok(piece)

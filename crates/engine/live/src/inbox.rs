@@ -43,7 +43,7 @@ impl Inbox {
 
     /// Tells the guest that the waiting messages came together, so that it can take in all of them.
     pub(crate) fn announce_batch(&mut self) {
-        if self.version >= Version::Two && self.messages.len() >= LEAST_ANNOUNCED_BATCH {
+        if self.version == Version::Four && self.messages.len() >= LEAST_ANNOUNCED_BATCH {
             self.notify_first(Notice::Ready(self.messages.len()));
         }
     }

@@ -16,11 +16,13 @@ mod exit_timer;
 mod files;
 mod inbox;
 mod network;
+mod old_kit;
 mod ports;
-mod scratch;
 mod standard_input;
 mod standard_output;
 mod surroundings;
+mod tls;
+mod writable;
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -44,10 +46,13 @@ use crate::{
     network::Network,
     standard_input::StandardInput,
     standard_output::StandardOutput,
+    writable::{Change, Writable},
 };
 pub use crate::{
     files::{FileError, HostFiles},
+    old_kit::is_from_an_old_kit,
     surroundings::{Destination, Listener, Surroundings},
+    tls::{TlsClient, TlsServer},
 };
 
 /// Dropping it closes the listeners and every connection.
@@ -74,9 +79,8 @@ pub struct Bridge {
     /// A guest that gets no [`Notice::Stop`] takes the end of its traffic for a clean end of every
     /// input. This is set if that may have cut a message. What it makes of that must reach nobody.
     is_misled: bool,
-    /// The path of the first file that a guest of an older kit has written outside its scratch paths.
-    /// That ends the run, and nothing that the guest sends from then on reaches anybody.
-    lost_write: Arc<OnceLock<String>>,
+    /// The write to a file whose bytes are the guest's next output.
+    next_write: Option<io::Result<Change>>,
 }
 
 /// How much the guest has been told of the stop.
@@ -136,7 +140,7 @@ impl Bridge {
             exit_timer: None,
             phase: Phase::Serving,
             is_misled: false,
-            lost_write: Arc::default(),
+            next_write: None,
         })
     }
 
@@ -145,22 +149,15 @@ impl Bridge {
         self.standard_output.failure.clone()
     }
 
-    /// Will hold a file's path, if the run is ended because the guest took a write to it for saved.
-    pub fn lost_write(&self) -> Arc<OnceLock<String>> {
-        self.lost_write.clone()
-    }
-
     fn guest_clock(&mut self) -> Time {
-        // Read even if it is not needed, so that it knows how long a step has lasted.
-        let event_time = self.clock.look();
-        self.steady_time().unwrap_or(event_time)
+        self.steady_time().unwrap_or_else(|| self.clock.look())
     }
 
     /// `None` until the recorder is told to stop.
     fn exit_timer(&mut self) -> Option<&ExitTimer> {
         if self.exit_timer.is_none() && self.stop.is_cancelled() {
             self.exit_timer = Some(ExitTimer::start());
-            self.network.free_ports();
+            self.network.wind_down();
         }
         self.exit_timer.as_ref()
     }
@@ -176,7 +173,7 @@ impl Bridge {
         }
         while self.inbox.is_empty() && self.phase != Phase::Stopped {
             let began = Instant::now();
-            if self.inbox.version < Version::Two && self.surroundings.needs_setup() {
+            if self.inbox.version < Version::Four && self.surroundings.needs_setup() {
                 self.warn_once(
                     "the guest gets no arguments, environment, files or outgoing connections \
                      unless it is built with this release's guests/kit/cc"
@@ -208,12 +205,15 @@ impl Bridge {
         let ends = [limit, self.deadline].into_iter().flatten();
         let spans = ends.map(|end| end.saturating_duration_since(began)).chain(alarm);
         self.network.collect(spans.fold(PAUSE, Duration::min), &mut self.inbox);
+        while let Some(complaint) = self.network.complaints.pop_first() {
+            self.warn_once(printable(&complaint, LONGEST_PATH));
+        }
 
         if self.alarm.take_if(|alarm| *alarm <= now).is_some() {
             self.inbox.notify(Notice::Alarm);
         }
-        if self.inbox.version >= Version::Three
-            && let Some(lead) = self.clock.take_step()
+        if let Some(lead) = self.clock.take_step()
+            && self.inbox.version == Version::Four
         {
             self.inbox.notify_first(Notice::Clock(lead));
         }
@@ -228,7 +228,7 @@ impl Bridge {
             return;
         };
         match (self.phase, self.inbox.version) {
-            (Phase::Serving, Version::Three | Version::Four) => {
+            (Phase::Serving, Version::Four) => {
                 self.inbox.notify(Notice::Stop);
                 self.phase = Phase::Stopping;
             }
@@ -274,16 +274,16 @@ impl Bridge {
 
     /// Frees the ports, and passes the guest's last bytes on to the peers that take them.
     fn close(&mut self) {
+        // The service's next run must not wait for slow peers.
+        self.surroundings.files.writable = Writable::default();
         self.mention_last_output();
         while let Some((unread, _)) = self.inbox.take(inbox::LONGEST_MESSAGE) {
             self.network.abort(unread);
         }
         // These guests close their connections when they exit, so they have crashed or run out of
-        // time if any is open. Only the newer ones always say when they have read all.
-        match self.inbox.version {
-            Version::Four => self.network.abort_where(Connection::is_unserved),
-            Version::Three => self.network.abort_where(Connection::may_be_unread),
-            Version::None | Version::One | Version::Two => {}
+        // time if any is open.
+        if self.inbox.version == Version::Four {
+            self.network.abort_where(Connection::is_unserved);
         }
         self.network.close_all();
         self.await_room(STANDARD_OUTPUT, None);
@@ -336,12 +336,6 @@ impl Bridge {
                 self.standard_output.close(channel);
             }
             Request::Abort(channel) => self.network.abort(channel),
-            // A clean end may be how this guest confirms.
-            Request::Close(channel) | Request::Shutdown(channel)
-                if self.lost_write.get().is_some() =>
-            {
-                self.network.abort(channel);
-            }
             // As on Linux, a peer learns by a reset that not all of its bytes were read.
             Request::Close(channel) if self.inbox.has_bytes_of(channel) => {
                 self.network.abort(channel);
@@ -351,10 +345,9 @@ impl Bridge {
             Request::Pause(channel) => self.set_paused(channel, true),
             Request::Resume(channel) => self.set_paused(channel, false),
             Request::Read(channel) => self.surroundings.files.request(channel),
-            Request::Write(path) => self.check_write(path),
             Request::ReadOnly(path) => self.warn_once(format!(
                 "the guest may not change {}, since the change would be lost when the run ends. \
-                 If it may be lost, give --scratch with that path or its folder",
+                 Give --writable with that path or its folder, or --scratch if it may be lost",
                 printable(path, LONGEST_PATH)
             )),
             Request::Unsupported(name) => {
@@ -364,24 +357,16 @@ impl Bridge {
         }
     }
 
-    /// The kernel of an older kit lets every write succeed, so the program is about to confirm it.
-    fn check_write(&mut self, path: &str) {
-        if self.inbox.version < Version::Four && !self.surroundings.files.scratch.covers(path) {
-            _ = self.lost_write.set(printable(path, LONGEST_PATH));
-            self.stop.cancel();
-        }
+    fn change_file(&mut self, change: io::Result<Change>, bytes: &[u8]) {
+        const EIO: i32 = rustix::io::Errno::IO.raw_os_error();
+        let outcome = change.and_then(|change| self.surroundings.files.change(&change, bytes));
+        let outcome = outcome.map_err(|error| error.raw_os_error().unwrap_or(EIO));
+        self.inbox.notify_first(Notice::Changed(outcome));
     }
 
     fn start(&mut self, version: Version) {
         self.inbox.version = version;
-        if (Version::Two..Version::Four).contains(&version) {
-            self.warn_once(
-                "the guest was built with an older kit, so it can make, delete, rename or truncate \
-                 files and take that for saved. Rebuild it with this release's guests/kit/cc"
-                    .into(),
-            );
-        }
-        if version >= Version::Two {
+        if version == Version::Four {
             self.surroundings.send_setup(&mut self.inbox);
         }
         if !self.surroundings.stdio {
@@ -394,8 +379,8 @@ impl Bridge {
             let reason = ErrorKind::AddrNotAvailable;
             return self.inbox.notify(Notice::Failed { ticket, reason });
         }
-        if let Some(address) = self.surroundings.destination(wanted) {
-            return self.network.dial(ticket, address, local, &mut self.inbox);
+        if let Some(Destination { address, tls, .. }) = self.surroundings.destination(wanted) {
+            return self.network.dial(ticket, *address, local, tls.as_ref(), &mut self.inbox);
         }
         self.inbox.notify(Notice::Failed { ticket, reason: ErrorKind::PermissionDenied });
         // A guest joins a connection to one of its own ports by itself.
@@ -440,12 +425,20 @@ impl Traffic for Bridge {
 
     fn send(&mut self, channel: Channel, bytes: &[u8]) {
         self.await_room(channel, None);
+        if let Some(write) = self.next_write.take() {
+            return self.change_file(write, bytes);
+        }
         match channel {
+            CONTROL_CHANNEL if let Some(change) = bytes.strip_prefix(b"change ") => {
+                match change.starts_with(b"write ") {
+                    true => self.next_write = Some(Change::parse(change)),
+                    false => self.change_file(Change::parse(change), &[]),
+                }
+            }
             CONTROL_CHANNEL => {
                 let text = String::from_utf8_lossy(bytes);
                 text.lines().filter_map(Request::parse).for_each(|request| self.obey(request));
             }
-            _ if self.lost_write.get().is_some() => self.network.abort(channel),
             // The bytes are recorded whether or not anyone is left to read them.
             STANDARD_OUTPUT | STANDARD_ERROR if self.surroundings.stdio => {
                 self.standard_output.send(channel, bytes, &mut self.inbox);
@@ -470,7 +463,11 @@ impl Traffic for Bridge {
     /// Only a guest that hears of the wall clock's steps can make the time of day from the steady
     /// clock. Any other's clock must still not go back.
     fn steady_time(&mut self) -> Option<Time> {
-        (self.inbox.version >= Version::Three).then(|| self.clock.steady()).or(self.clock.peak())
+        (self.inbox.version == Version::Four).then(|| self.clock.steady()).or(self.clock.peak())
+    }
+
+    fn needs_clock_set_back(&mut self) -> bool {
+        self.clock.must_be_set_back()
     }
 
     fn set_clock_back(&mut self) -> bool {
@@ -495,7 +492,7 @@ impl Traffic for Bridge {
         self.standard_output.flush(Duration::ZERO, &mut self.inbox);
         let has_run_out = self.exit_timer().is_some_and(ExitTimer::has_run_out);
         // A program for Linux is ended as if by SIGKILL, which resets no connection by itself.
-        if has_run_out && self.inbox.version < Version::Three {
+        if has_run_out && self.inbox.version < Version::Four {
             self.network.abort_where(Connection::is_unfinished_client);
         }
         has_run_out

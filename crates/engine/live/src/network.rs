@@ -28,11 +28,12 @@ use crate::{
     control::{Ends, Notice, SocketOption, Version},
     inbox::{Inbox, LONGEST_MESSAGE},
     ports::Ports,
+    tls::{Session, TlsClient, TlsServer},
 };
 
 /// The most that a guest should send on a connection at once.
 pub(crate) const SEND_WINDOW: usize = 256 << 10;
-/// In place of [`MOST_CONNECTIONS`], for a guest that speaks version 2 or later.
+/// In place of [`MOST_CONNECTIONS`], for a guest that speaks version 4.
 const MOST_CONNECTIONS_OF_A_SERVICE: usize = 10_000;
 /// Connections leave this many descriptors free, since a recording ends if it cannot open a file.
 const RECORDER_DESCRIPTORS: usize = 256;
@@ -49,8 +50,7 @@ const ANY_LISTENER: Token = Token(1);
 pub(crate) struct Network {
     pub(crate) ports: Ports,
     poll: Poll,
-    /// Each with whether its clients are declared as outside.
-    listeners: Vec<(TcpListener, bool)>,
+    listeners: Vec<Entrance>,
     /// Whether any listener may have clients that wait.
     may_have_clients: bool,
     connections: FxHashMap<Channel, Connection>,
@@ -66,20 +66,29 @@ pub(crate) struct Network {
     /// The guest may not have heard of the connections from this one on.
     first_unannounced: Channel,
     refused_clients: u64,
+    /// The failures of TLS that are still to be shown.
+    pub(crate) complaints: BTreeSet<String>,
     buffer: Box<[u8]>,
     warn: fn(&str),
+}
+
+#[derive(Debug)]
+struct Entrance {
+    socket: TcpListener,
+    has_outside_clients: bool,
+    tls: Option<TlsServer>,
 }
 
 impl Network {
     pub(crate) fn new(given: Vec<Listener>, warn: fn(&str)) -> io::Result<Network> {
         let (poll, mut ports, mut listeners) = (Poll::new()?, Ports::default(), Vec::new());
-        for Listener { socket, guest_port, has_outside_clients } in given {
+        for Listener { socket, guest_port, has_outside_clients, tls } in given {
             ports.add_listener(socket.local_addr()?, guest_port);
             rustix::net::listen(&socket, BACKLOG)?;
             socket.set_nonblocking(true)?;
             let mut socket = TcpListener::from_std(socket);
             poll.registry().register(&mut socket, ANY_LISTENER, Interest::READABLE)?;
-            listeners.push((socket, has_outside_clients));
+            listeners.push(Entrance { socket, has_outside_clients, tls });
         }
         Ok(Network {
             ports,
@@ -94,6 +103,7 @@ impl Network {
             next_channel: FIRST_CHANNEL,
             first_unannounced: FIRST_CHANNEL,
             refused_clients: 0,
+            complaints: BTreeSet::new(),
             buffer: vec![0; LONGEST_MESSAGE].into(),
             warn,
         })
@@ -169,6 +179,7 @@ impl Network {
         ticket: u32,
         peer: SocketAddr,
         local: Option<SocketAddr>,
+        tls: Option<&TlsClient>,
         inbox: &mut Inbox,
     ) {
         let dialled = self.check_room(inbox.version).and_then(|()| match local {
@@ -176,7 +187,8 @@ impl Network {
             None => TcpStream::connect(peer),
         });
         let origin = Origin::Dialling { ticket };
-        if let Err(error) = dialled.and_then(|socket| self.add(socket, peer, origin)) {
+        let add = |socket| self.add(socket, peer, origin, tls.map(TlsClient::session).transpose()?);
+        if let Err(error) = dialled.and_then(add) {
             inbox.notify(Notice::Failed { ticket, reason: error.kind() });
         }
     }
@@ -228,12 +240,14 @@ impl Network {
         clients.any(|one| !one.input_has_ended && one.waits_for_the_guest())
     }
 
-    pub(crate) fn free_ports(&mut self) {
+    /// Frees the ports, since the guest is to end.
+    pub(crate) fn wind_down(&mut self) {
         self.listeners.clear();
+        self.connections.values_mut().for_each(Connection::note_guests_end);
     }
 
     pub(crate) fn close_all(&mut self) {
-        self.free_ports();
+        self.wind_down();
         if let count @ 1.. = std::mem::take(&mut self.refused_clients) {
             (self.warn)(&format!("clients that were reset for too many connections: {count}"));
         }
@@ -271,7 +285,7 @@ impl Network {
         }
         for index in 0..self.listeners.len() {
             let guest_port = match inbox.version {
-                Version::Two | Version::Three | Version::Four => self.ports.guest_port(index),
+                Version::Four => self.ports.guest_port(index),
                 Version::None | Version::One => Some(0),
             };
             let is_drained = guest_port.is_some_and(|guest_port| {
@@ -283,15 +297,17 @@ impl Network {
     }
 
     fn accept(&mut self, listener: usize, guest_port: u16, inbox: &mut Inbox) -> io::Result<()> {
-        let (ref listener, is_from_outside) = self.listeners[listener];
-        let (socket, peer) = listener.accept()?;
+        let Entrance { ref socket, has_outside_clients: is_from_outside, ref tls } =
+            self.listeners[listener];
+        let (socket, peer) = socket.accept()?;
         if let Err(error) = self.check_room(inbox.version) {
             reset_when_closed(&socket);
             self.refused_clients += 1;
             return Err(error);
         }
         let ends = Ends { peer, local: socket.local_addr()? };
-        let channel = self.add(socket, peer, Origin::Accepted)?;
+        let tls = tls.as_ref().map(TlsServer::session).transpose()?;
+        let channel = self.add(socket, peer, Origin::Accepted, tls)?;
         let window = self.connections.get_mut(&channel).expect("it was added").renew_window();
         inbox.notify(Notice::Open { channel, ends, guest_port, window, is_from_outside });
         Ok(())
@@ -299,7 +315,7 @@ impl Network {
 
     fn check_room(&self, version: Version) -> io::Result<()> {
         let limit = match version {
-            Version::Two | Version::Three | Version::Four => MOST_CONNECTIONS_OF_A_SERVICE,
+            Version::Four => MOST_CONNECTIONS_OF_A_SERVICE,
             Version::None | Version::One => MOST_CONNECTIONS,
         };
         let has_room = self.connections.len() < limit.min(self.most_descriptors)
@@ -313,17 +329,26 @@ impl Network {
         mut socket: TcpStream,
         peer: SocketAddr,
         origin: Origin,
+        tls: Option<Session>,
     ) -> io::Result<Channel> {
         let (channel, interest) = (self.next_channel, Interest::READABLE | Interest::WRITABLE);
         self.poll.registry().register(&mut socket, Token(channel.0 as usize), interest)?;
-        self.connections.insert(channel, Connection::new(socket, peer, origin));
+        self.connections.insert(channel, Connection::new(socket, peer, origin, tls));
         self.next_channel.0 += 1;
         Ok(channel)
     }
 
     fn remove(&mut self, channel: Channel) -> Option<Connection> {
         self.lingering.remove(&channel);
-        self.connections.remove(&channel)
+        let mut connection = self.connections.remove(&channel)?;
+        if let Some(complaint) = connection.complaint.take() {
+            let peer = match connection.origin {
+                Origin::Accepted => "a client".into(),
+                Origin::Dialling { .. } | Origin::Dialled => connection.peer.to_string(),
+            };
+            self.complaints.insert(format!("TLS with {peer} has failed: {complaint}"));
+        }
+        Some(connection)
     }
 
     fn serve(&mut self, channel: Channel, inbox: &mut Inbox) {
@@ -346,14 +371,14 @@ impl Network {
         connection.flush();
         if connection.output == Output::Closed {
             // As on Linux, a peer learns by a reset that nobody will read what it sends.
-            return match connection.has_input() {
+            return match connection.has_unwanted_input() {
                 true => self.abort(channel),
                 false => self.end_output(channel, Output::Closed),
             };
         }
         acknowledge(channel, connection, inbox);
         // Without the notice `broken`, a guest learns of a failure only after the last input.
-        connection.is_paused &= connection.failure.is_none() || inbox.version >= Version::Three;
+        connection.is_paused &= connection.failure.is_none() || inbox.version == Version::Four;
         self.pass_input_on(channel, inbox);
         self.report_failure(channel, inbox);
     }
@@ -417,7 +442,7 @@ fn claim_descriptors() -> usize {
 /// Bytes that only the recorder holds are lost with it. So the guest's window opens only while the
 /// socket can take all of it.
 fn acknowledge(channel: Channel, connection: &mut Connection, inbox: &mut Inbox) {
-    let is_due = inbox.version >= Version::Two && connection.is_due_for_notice();
+    let is_due = inbox.version == Version::Four && connection.is_due_for_notice();
     connection.owes_notice = is_due && !connection.socket_has_room();
     if is_due && !connection.owes_notice {
         let count = std::mem::take(&mut connection.unacknowledged);

@@ -9,7 +9,7 @@ use std::{
 use contrail_recording::{ARGUMENTS_CHANNEL, CONTROL_CHANNEL, ENVIRONMENT_CHANNEL};
 
 use crate::{
-    HostFiles,
+    HostFiles, TlsClient, TlsServer,
     inbox::{Inbox, LONGEST_MESSAGE},
     network::SEND_WINDOW,
 };
@@ -21,6 +21,7 @@ pub struct Listener {
     pub guest_port: Option<u16>,
     /// None of its clients is a recorded service, so a flow may end at them.
     pub has_outside_clients: bool,
+    pub tls: Option<TlsServer>,
 }
 
 /// A guest reaches nothing but these and its listeners.
@@ -43,6 +44,7 @@ pub struct Destination {
     pub address: SocketAddr,
     /// The name under which the guest can look it up.
     pub host_name: Option<String>,
+    pub tls: Option<TlsClient>,
 }
 
 impl Surroundings {
@@ -54,9 +56,10 @@ impl Surroundings {
     }
 
     pub(crate) fn send_setup(&self, inbox: &mut Inbox) {
-        let hosts = self.destinations.iter().filter_map(|Destination { address, host_name }| {
-            Some(format!("host {} {}", address.ip(), host_name.as_ref()?))
-        });
+        let hosts =
+            self.destinations.iter().filter_map(|Destination { address, host_name, .. }| {
+                Some(format!("host {} {}", address.ip(), host_name.as_ref()?))
+            });
         let mut message = format!("setup\nwindow {SEND_WINDOW}\n");
         for line in hosts.chain(self.files.notices()) {
             if message.len() + line.len() >= LONGEST_MESSAGE {
@@ -77,9 +80,8 @@ impl Surroundings {
     }
 
     /// The given address that the guest means by `wanted`.
-    pub(crate) fn destination(&self, wanted: SocketAddr) -> Option<SocketAddr> {
+    pub(crate) fn destination(&self, wanted: SocketAddr) -> Option<&Destination> {
         let key = |address: SocketAddr| (address.ip().to_canonical(), address.port());
-        let mut given = self.destinations.iter().map(|destination| destination.address);
-        given.find(|&address| key(address) == key(wanted))
+        self.destinations.iter().find(|given| key(given.address) == key(wanted))
     }
 }

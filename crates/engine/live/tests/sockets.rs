@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use contrail_live::{Bridge, FIRST_CHANNEL, Listener, MOST_CONNECTIONS, Surroundings};
+use contrail_live::{Bridge, FIRST_CHANNEL, Listener, MOST_CONNECTIONS, Surroundings, TlsServer};
 use contrail_machine::Cpu;
 use contrail_query::Selector;
 use contrail_recording::{CONTROL_CHANNEL, Options, Recording, Side, Traffic, record};
@@ -20,9 +20,13 @@ use tokio_util::sync::CancellationToken;
 static WARNINGS: Mutex<String> = Mutex::new(String::new());
 
 fn listening(stop: CancellationToken) -> (Bridge, SocketAddr) {
+    listening_with(None, stop)
+}
+
+fn listening_with(tls: Option<TlsServer>, stop: CancellationToken) -> (Bridge, SocketAddr) {
     let socket = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = socket.local_addr().unwrap();
-    let listeners = vec![Listener { socket, guest_port: None, has_outside_clients: false }];
+    let listeners = vec![Listener { socket, guest_port: None, has_outside_clients: false, tls }];
     let warn = |warning: &str| WARNINGS.lock().unwrap().push_str(warning);
     (Bridge::new(listeners, Surroundings::default(), warn, stop).unwrap(), address)
 }
@@ -152,7 +156,7 @@ fn bytes_before(bridge: &mut Bridge, notice: &str) -> usize {
 
 #[test]
 fn a_paused_connection_that_is_reset_is_broken_at_once_and_keeps_its_input() {
-    let (mut bridge, mut client) = greeted("start 3", CancellationToken::new());
+    let (mut bridge, mut client) = greeted("start 4", CancellationToken::new());
     bridge.send(CONTROL_CHANNEL, b"pause 100\n");
     client.write_all(&[7; 30_000]).unwrap();
     rustix::net::sockopt::set_socket_linger(client, Some(Duration::ZERO)).unwrap();
@@ -164,7 +168,7 @@ fn a_paused_connection_that_is_reset_is_broken_at_once_and_keeps_its_input() {
 #[test]
 fn what_an_older_guest_sends_after_the_stop_reaches_nobody() {
     let stop = CancellationToken::new();
-    let (mut bridge, mut client) = greeted("start 2", stop.clone());
+    let (mut bridge, mut client) = greeted("start 1", stop.clone());
     client.write_all(b"half").unwrap();
     while bridge.receive(&Cpu::default(), 99).unwrap().unwrap().channel != FIRST_CHANNEL {}
     stop.cancel();
@@ -176,7 +180,7 @@ fn what_an_older_guest_sends_after_the_stop_reaches_nobody() {
 #[test]
 fn an_older_guest_can_send_after_a_stop_that_has_cut_no_message() {
     let stop = CancellationToken::new();
-    let (mut bridge, mut client) = greeted("start 2", stop.clone());
+    let (mut bridge, mut client) = greeted("start 1", stop.clone());
     stop.cancel();
     while bridge.receive(&Cpu::default(), 99).unwrap().is_some() {}
     bridge.send(FIRST_CHANNEL, b"bye");
@@ -186,10 +190,46 @@ fn an_older_guest_can_send_after_a_stop_that_has_cut_no_message() {
 #[test]
 fn a_guest_that_is_told_of_the_stop_still_gets_its_alarms_for_four_seconds() {
     let (stop, began) = (CancellationToken::new(), Instant::now());
-    let (mut bridge, _client) = greeted("start 3", stop.clone());
+    let (mut bridge, _client) = greeted("start 4", stop.clone());
     stop.cancel();
     bytes_before(&mut bridge, "stop");
     bridge.send(CONTROL_CHANNEL, b"alarm 0\n");
     let next = bridge.receive(&Cpu::default(), 99).unwrap().map(|message| message.bytes);
     assert!(next == Some(b"alarm\n") || began.elapsed() >= Duration::from_secs(4));
+}
+
+#[test]
+fn tls_announces_an_end_that_the_guest_chose_and_none_that_a_stop_may_have_caused() {
+    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    write!(file, "{}{}", made.cert.pem(), made.signing_key.serialize_pem()).unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(made.cert.der().clone()).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder =
+        rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let config = Arc::new(builder.unwrap().with_root_certificates(roots).with_no_client_auth());
+
+    for (is_stopped, expected) in [(false, Ok(4)), (true, Err(ErrorKind::UnexpectedEof))] {
+        let (tls, stop) =
+            (TlsServer::load(file.path(), file.path()).unwrap(), CancellationToken::new());
+        let (mut bridge, address) = listening_with(Some(tls), stop.clone());
+        let session =
+            rustls::ClientConnection::new(config.clone(), "localhost".try_into().unwrap());
+        let mut client =
+            rustls::StreamOwned::new(session.unwrap(), TcpStream::connect(address).unwrap());
+        let client = thread::spawn(move || {
+            client.write_all(b"ask").and_then(|()| client.flush()).unwrap();
+            client.read_to_end(&mut Vec::new()).map_err(|error| error.kind())
+        });
+        bridge.send(CONTROL_CHANNEL, b"start 4\nlisten 80\n");
+        while bridge.receive(&Cpu::default(), 1 << 14).unwrap().unwrap().channel != FIRST_CHANNEL {}
+        bridge.send(FIRST_CHANNEL, b"half");
+        if is_stopped {
+            stop.cancel();
+            bytes_before(&mut bridge, "stop");
+        }
+        bridge.send(CONTROL_CHANNEL, b"close 100\n");
+        assert_eq!(client.join().unwrap(), expected);
+    }
 }

@@ -5,7 +5,7 @@ use std::{fmt, ops::ControlFlow};
 use contrail_machine::{
     Address, Cpu, Event, Instruction, InstructionCount, Memory, Observer, Op, PAGE_SIZE, Register,
 };
-use contrail_query::{Grain, Observed, Query, Range, Row, Selector};
+use contrail_query::{Grain, Observed, Query, Range, Row, RunSet, Selector};
 
 use crate::{
     rules::Taint,
@@ -28,6 +28,8 @@ pub struct Pass<'a> {
     query: &'a Query,
     taint: Taint,
     report: &'a mut dyn FnMut(Row) -> ControlFlow<()>,
+    /// If the query asks for its ends: the sources, and the sinks, of the rows so far.
+    ends: Option<[RunSet; 2]>,
     budget_bytes: u64,
     collect_at_bytes: u64,
     list_at_bytes: u64,
@@ -59,7 +61,7 @@ impl<'a> Pass<'a> {
             sets: Sets::new(),
             registers: [[Set::EMPTY; 4]; 32],
             memory: Shadow::new(),
-            read_only: Vec::new(),
+            tables: Vec::new(),
         };
         let budget_bytes = budget_bytes.min(Sets::USED_BYTES_MAX);
         let collect_at_bytes = GARBAGE_BYTES_MIN.min(budget_bytes);
@@ -67,6 +69,7 @@ impl<'a> Pass<'a> {
             query,
             taint,
             report,
+            ends: query.ends.then(Default::default),
             budget_bytes,
             collect_at_bytes,
             list_at_bytes: 0,
@@ -83,10 +86,13 @@ impl<'a> Pass<'a> {
     /// memory.
     pub fn finish(mut self) -> Result<(), OverBudget> {
         self.report_state();
-        match self.stop {
-            Some(Stop::OverBudget) => Err(OverBudget),
-            Some(Stop::Asked | Stop::StateReported) | None => Ok(()),
+        if self.stop == Some(Stop::OverBudget) {
+            return Err(OverBudget);
         }
+        let ends = (0..).zip(self.ends.into_iter().flatten());
+        let rows = ends.map(|(sink, end)| Row { sink, sources: end.into_runs() });
+        _ = rows.filter(|row| !row.sources.is_empty()).try_for_each(self.report);
+        Ok(())
     }
 
     /// Collects if it is time to, so it must be called only while every set that matters is in a
@@ -166,7 +172,10 @@ impl<'a> Pass<'a> {
         let (sinks, sets): (Vec<_>, Vec<_>) = sinks.filter(|&(_, set)| set != Set::EMPTY).unzip();
         let members = self.taint.sets.members(&sets);
         for (index, sink) in sinks.into_iter().enumerate() {
-            if (self.report)(Row { sink, sources: members.of(index) }).is_break() {
+            if let Some([sources, sinks]) = &mut self.ends {
+                sources.add(&members.of(index));
+                sinks.add(&[Range::only(sink)]);
+            } else if (self.report)(Row { sink, sources: members.of(index) }).is_break() {
                 self.stop = Some(Stop::Asked);
                 return;
             }
@@ -240,8 +249,9 @@ impl Observer for Pass<'_> {
 
     /// It runs nothing: this is the pass's look at the machine, at the start and after each call.
     fn run_ahead(&mut self, cpu: &mut Cpu, memory: &mut Memory, _: InstructionCount) -> u64 {
-        if self.taint.read_only.is_empty() {
-            self.taint.read_only = memory.read_only().collect();
+        if self.taint.tables.is_empty() {
+            let declared = memory.look_ups().ranges().iter().cloned();
+            self.taint.tables = memory.read_only().chain(declared).collect();
         }
         self.now = cpu.instructions;
         match self.query.observed {

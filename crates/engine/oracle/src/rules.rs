@@ -21,8 +21,8 @@ pub(crate) struct Taint {
     pub(crate) sets: Sets,
     pub(crate) registers: [Lanes; 32],
     pub(crate) memory: Shadow,
-    /// The addresses of the read-only pages.
-    pub(crate) read_only: Vec<Range<u32>>,
+    /// The addresses of the read-only pages, and the declared ranges.
+    pub(crate) tables: Vec<Range<u32>>,
 }
 
 impl Taint {
@@ -39,13 +39,13 @@ impl Taint {
             Beq | Bne | Blt | Bge | Bltu | Bgeu | Fence | Ecall | Ebreak | Illegal => return,
             Lui | Auipc | Jal | Jalr => CLEAN,
 
-            Lw => self.load(address, 4, a),
-            Lhu => self.load(address, 2, a),
-            Lbu => self.load(address, 1, a),
-            Lh if copy => self.load(address, 2, a),
-            Lb if copy => self.load(address, 1, a),
-            Lh => extend(self.load(address, 2, a), 2),
-            Lb => extend(self.load(address, 1, a), 1),
+            Lw => self.load(address, 4, instruction),
+            Lhu => self.load(address, 2, instruction),
+            Lbu => self.load(address, 1, instruction),
+            Lh if copy => self.load(address, 2, instruction),
+            Lb if copy => self.load(address, 1, instruction),
+            Lh => extend(self.load(address, 2, instruction), 2),
+            Lb => extend(self.load(address, 1, instruction), 1),
             Sw => return self.store(address, 4, a, b),
             Sh => return self.store(address, 2, a, b),
             Sb => return self.store(address, 1, a, b),
@@ -82,9 +82,12 @@ impl Taint {
 
     /// The loaded bytes, with empty lanes above the width.
     #[inline(always)]
-    fn load(&mut self, address: Address, width: usize, base: Lanes) -> Lanes {
+    fn load(&mut self, address: Address, width: usize, load: &Instruction) -> Lanes {
+        let base = self.registers[load.rs1.index()];
         let is_look_up = self.policy == Policy::Table
-            && self.read_only.iter().any(|pages| pages.contains(&address.0));
+            && base != CLEAN
+            && (load.is_declared_look_up()
+                || self.tables.iter().any(|table| table.contains(&address.0)));
         let carried = if is_look_up { self.all(base) } else { self.carried_by_address(base) };
         let mut lanes = CLEAN;
         for (lane, address) in lanes[..width].iter_mut().zip(address.0..) {

@@ -1,15 +1,18 @@
 //! Checkpoints: the machine's state, stored whole (a key) or as a change from the one before.
 //!
-//! A server changes nearly every page between checkpoints, but few bytes of each. So the unit here
-//! is the 64-byte line, and a delta holds the XOR of a line's two states, which is mostly zeros.
-//! A restore reads a key and the deltas after it, which lie side by side in one stream.
-//! `journal/checkpoint-encoding.md` has the measurements.
+//! A server changes nearly every page between checkpoints, but few bytes of each. So a delta holds
+//! only the words that have changed. A restore reads a key and the deltas after it, which lie side by
+//! side in one stream. `journal/checkpoint-encoding.md` has the measurements.
 
+mod lines;
 mod reader;
 mod snapshot;
+#[cfg(test)]
+mod tests;
+mod words;
 mod writer;
 
-use contrail_machine::{InstructionCount, LINE_SIZE, Memory, PAGE_SIZE, Page, Position, set_bits};
+use contrail_machine::{InstructionCount, LINE_SIZE, Memory, PAGE_SIZE, Page, Position};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use reader::CheckpointReader;
@@ -17,8 +20,6 @@ pub(crate) use writer::{CheckpointEncoder, CheckpointWriter};
 
 use crate::{Error, state_hash::StateHash};
 
-/// A page's number and the mask of its lines.
-const PAGE_HEADER_SIZE: usize = 12;
 /// The deltas after a key may together take this much of its size, which bounds a restore.
 const CHAIN_PERCENT: u64 = 75;
 /// A chain this short costs less to restore than the request that fetches it.
@@ -36,7 +37,29 @@ pub(crate) struct Checkpoint {
     pub(crate) end: u64,
 }
 
+/// How a recording stores the pages of its checkpoints. That goes by its format's version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Encoding {
+    Lines,
+    Words,
+}
+
+/// Why a checkpoint cannot be restored.
+enum Flaw {
+    Unreadable(Error),
+    Malformed(&'static str),
+}
+
 type Line = [u8; LINE_SIZE];
+type Lines = [Line; PAGE_SIZE / LINE_SIZE];
+
+static ZERO_PAGE: Lines = [[0; LINE_SIZE]; _];
+
+impl From<Error> for Flaw {
+    fn from(error: Error) -> Flaw {
+        Flaw::Unreadable(error)
+    }
+}
 
 impl Checkpoint {
     /// `restored` is the hash of a machine that was brought here from the stored bytes.
@@ -56,7 +79,7 @@ impl Checkpoint {
 pub(crate) fn possible_sizes(pages: u32) -> std::ops::RangeInclusive<u64> {
     // A byte for the length of the `Cpu`, which has 38 numbers of at least one byte each.
     let (least, most) = (1 + 38, 1 + u64::from(u8::MAX));
-    least..=most + u64::from(pages) * (PAGE_HEADER_SIZE + PAGE_SIZE) as u64
+    least..=most + u64::from(pages) * words::MAX_PAGE_BYTES as u64
 }
 
 /// How many bytes of deltas may follow a key of `key_size` bytes.
@@ -64,13 +87,17 @@ pub(crate) fn chain_allowance(key_size: u64) -> u64 {
     MIN_CHAIN_BYTES.max(key_size * CHAIN_PERCENT / 100)
 }
 
-fn lines_mut(memory: &mut Memory, page: Page) -> Option<&mut [Line]> {
-    Some(memory.write(page.address(), PAGE_SIZE as u32)?.as_chunks_mut().0)
+fn lines(memory: &Memory, page: Page) -> &Lines {
+    memory.page(page).as_chunks().0.try_into().expect("a page is whole lines")
 }
 
-fn page_header(page: Page, mask: u64) -> [u8; PAGE_HEADER_SIZE] {
-    let both = u128::from(mask) << u32::BITS | u128::from(page.number());
-    *both.to_le_bytes().first_chunk().expect("the header is shorter")
+/// Bit `n` is set if line `n` of the two pages differs.
+fn differing_lines(left: &Lines, right: &Lines) -> u64 {
+    left.iter().zip(right).enumerate().fold(0, |mask, (line, (left, right))| {
+        let words = xor(left, right);
+        let any = words.as_chunks().0.iter().fold(0, |any, &word| any | u64::from_ne_bytes(word));
+        mask | u64::from(any != 0) << line
+    })
 }
 
 fn xor(left: &Line, right: &Line) -> Line {

@@ -17,7 +17,6 @@ const HEADER: [u8; 4] = *b"CTC\x01";
 /// A stamp's instruction count follows these.
 const LASTING_HEADER: [u8; 4] = *b"CTC\x02";
 const COPY_HEADER: [u8; 4] = *b"CTC\x03";
-const COMPRESSION_LEVEL: i32 = 1;
 
 macro_rules! hash_name {
     ($(#[$doc:meta])* $name:ident) => {
@@ -90,6 +89,18 @@ pub struct Chunk {
     pub size: u64,
 }
 
+/// How hard zstd works on a chunk. `journal/checkpoint-encoding.md` has the gains.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Level {
+    /// That of every chunk up to format 4.
+    Quick = 1,
+    /// A recorder must keep up with a guest that does little but send and receive.
+    #[default]
+    Usual = 2,
+    /// For checkpoints, which are most of what a cold query reads.
+    Tight = 3,
+}
+
 /// Ties a chunk to its place in a run that is saved as it goes.
 ///
 /// Chunks are named by their bytes, and a store has no conditional deletes. So a late delete of an old
@@ -157,19 +168,28 @@ impl Chunk {
         self.hash.name()
     }
 
-    pub(crate) fn pack(content: &[u8], stamp: Option<Stamp>) -> Result<(Chunk, Vec<u8>), Error> {
+    pub(crate) fn pack(
+        content: &[u8],
+        stamp: Option<Stamp>,
+        level: Level,
+    ) -> Result<(Chunk, Vec<u8>), Error> {
         assert!(content.len() <= MAX_CONTENT_BYTES, "writers cut their chunks at the limit");
-        let mut stored = stamp.map_or(HEADER.to_vec(), Stamp::to_stored);
+        let mut stored = header(stamp);
         let header_bytes = stored.len() as u64;
         stored.reserve_exact(zstd::zstd_safe::compress_bound(content.len()));
         let mut frame = std::io::Cursor::new(&mut stored);
         frame.set_position(header_bytes);
-        zstd::bulk::Compressor::new(COMPRESSION_LEVEL)
+        zstd::bulk::Compressor::new(level as i32)
             .and_then(|mut compressor| compressor.compress_to_buffer(content, &mut frame))
             .map_err(Error::host)?;
         // A store in memory keeps the whole allocation.
         stored.shrink_to_fit();
         Ok((Chunk { hash: ChunkHash::of(&stored), size: stored.len() as u64 }, stored))
+    }
+
+    /// The unstamped chunk `stored`, as it would have been packed with `stamp`.
+    pub(crate) fn restamp(stored: &[u8], stamp: Option<Stamp>) -> Vec<u8> {
+        [&header(stamp), &stored[HEADER.len()..]].concat()
     }
 
     /// Replaces `content` with the chunk's, which must be `len` bytes long.
@@ -193,4 +213,8 @@ impl Chunk {
             _ => Err(Error::damaged(self.name(), format!("does not unpack to {len} bytes"))),
         }
     }
+}
+
+fn header(stamp: Option<Stamp>) -> Vec<u8> {
+    stamp.map_or(HEADER.to_vec(), Stamp::to_stored)
 }

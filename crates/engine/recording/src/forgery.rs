@@ -14,8 +14,10 @@ use sha2::{Digest, Sha256};
 use crate::{
     Chunk, Error, MANIFEST_NAME, Manifest, Message, Options, Recording, RecordingId, Replay, Side,
     TrafficReader, TrafficWriter,
+    checkpoint::Encoding,
+    chunk::Level,
     index::{Block, IndexWriter, Summary},
-    manifest::{Contents, Log, VERSION_WITHOUT_LEAD, seal},
+    manifest::{Contents, FORMAT_VERSION, Log, seal},
     record,
     storage::Storage,
     stream::{Piece, Stream},
@@ -57,7 +59,7 @@ impl Forger {
         let stored = self.storage().fetch(piece.chunk).wait().unwrap();
         piece.chunk.unpack(&stored, piece.len, &mut content).unwrap();
         edit(&mut content);
-        let (chunk, stored) = Chunk::pack(&content, None).unwrap();
+        let (chunk, stored) = Chunk::pack(&content, None, Level::Quick).unwrap();
         self.put(&chunk.name(), stored);
         Piece { chunk, len: content.len() as u32 }
     }
@@ -337,11 +339,11 @@ fn no_mutation_of_any_part_makes_a_reader_panic() {
             }
             _ => (),
         }
-        let mut body = postcard::to_stdvec(&forger.contents).unwrap();
+        let mut body = forger.contents.body();
         if seed % 7 > 1 {
             mutate(&mut body, random);
         }
-        let outcome = forger.open(seal(VERSION_WITHOUT_LEAD, &body)).and_then(|recording| {
+        let outcome = forger.open(seal(FORMAT_VERSION, &body)).and_then(|recording| {
             let selector = random_query(seed, &guest.history()).sources;
             let at =
                 InstructionCount(random.random_range(0..1000)).min(recording.facts().instructions);
@@ -362,14 +364,18 @@ fn no_mutation_of_any_part_makes_a_reader_panic() {
 fn a_length_whose_clock_has_a_lead_continues_those_with_less_of_one() {
     let mut contents = Forger::new(&echo()).contents;
     (contents.end, contents.instructions.0) = (End::Fault(Fault::CutShort), 5000);
-    let parse = |clock_lead| Manifest::parse(&Contents { clock_lead, ..contents.clone() }.encode());
-    let later = parse(30).unwrap();
-    for (clock_lead, version) in [(0, 3), (7, 4), (30, 4)] {
-        let earlier = parse(clock_lead).unwrap();
-        assert_eq!((earlier.facts().clock_lead, earlier.version), (clock_lead, version));
-        assert_eq!(later.truncated(&earlier.prefix().unwrap()).unwrap(), earlier.stored()[..]);
+    for (encoding, versions) in [(Encoding::Lines, [3, 4, 4]), (Encoding::Words, [5; 3])] {
+        let parse = |clock_lead| {
+            Manifest::parse(&Contents { clock_lead, encoding, ..contents.clone() }.encode())
+        };
+        let later = parse(30).unwrap();
+        for (clock_lead, version) in [0, 7, 30].into_iter().zip(versions) {
+            let earlier = parse(clock_lead).unwrap();
+            assert_eq!((earlier.facts().clock_lead, earlier.version), (clock_lead, version));
+            assert_eq!(later.truncated(&earlier.prefix().unwrap()).unwrap(), earlier.stored()[..]);
+        }
+        assert!(parse(crate::MAX_CLOCK_LEAD + 1).is_err());
     }
-    assert!(parse(crate::MAX_CLOCK_LEAD + 1).is_err());
 }
 
 /// Summaries of the longer length serve the shorter, so it must not change how that one replays.

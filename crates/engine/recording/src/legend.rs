@@ -23,7 +23,7 @@ pub const CONTROL_CHANNEL: Channel = Channel(RANDOM_CHANNEL.0 - 1);
 pub const ARGUMENTS_CHANNEL: Channel = Channel(4_000_000_000);
 pub const ENVIRONMENT_CHANNEL: Channel = Channel(4_000_000_001);
 pub const FIRST_FILE_CHANNEL: Channel = Channel(4_000_000_002);
-const FIRST_WRITTEN_FILE_CHANNEL: Channel = Channel(4_100_000_000);
+pub const FIRST_WRITTEN_FILE_CHANNEL: Channel = Channel(4_100_000_000);
 /// Each line of a shorter text file is an input of its own.
 pub const LONGEST_FILE_BY_LINES: usize = 1 << 20;
 
@@ -61,6 +61,15 @@ pub struct Connection {
     pub is_from_outside: bool,
     /// The input that announced it.
     pub opening: Event,
+}
+
+/// The start of a connection. It is known even if a traffic file has left out the addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opening {
+    /// Whether the guest dialled the connection. Otherwise it accepted a client.
+    pub dialled: bool,
+    /// The input that announced it.
+    pub event: Event,
 }
 
 /// Finds what the channels of events stand for, and remembers what it has read for the next.
@@ -115,6 +124,14 @@ impl Legend {
             return Ok(None);
         }
         Ok(self.announcement(side, event)?.and_then(Announcement::connection))
+    }
+
+    /// The start of the connection that carried the event, unless that start has expired.
+    pub fn opening(&mut self, side: Side, event: &Event) -> Result<Option<Opening>, Error> {
+        if event.channel >= ARGUMENTS_CHANNEL {
+            return Ok(None);
+        }
+        Ok(self.announcement(side, event)?.and_then(Announcement::opening))
     }
 
     /// Whether the run announces its connections at all.

@@ -1,4 +1,4 @@
-//! Recording a run, storing it, and replaying any part of it: `docs/internals/recording-format.md`.
+//! Recording a run, storing it, and replaying any part of it: `FORMAT.md`.
 //!
 //! [`record`] runs a guest against some [`Traffic`] and writes to an object store. [`Recording`]
 //! opens the result, and from it come a [`Replay`], the [`Events`] and their bytes.
@@ -30,6 +30,7 @@ mod prefix;
 mod recorder;
 mod recording;
 mod replay;
+mod requester;
 mod reserve;
 mod search;
 mod start;
@@ -56,7 +57,8 @@ pub use index::Side;
 pub use interim::{INTERIM_NAME, WRITER_LOCK_NAME, may_have_writer};
 pub use legend::{
     ARGUMENTS_CHANNEL, Addresses, CONTROL_CHANNEL, ChannelInfo, Connection, ENVIRONMENT_CHANNEL,
-    FIRST_FILE_CHANNEL, LONGEST_FILE_BY_LINES, Legend, OwnAddresses,
+    FIRST_FILE_CHANNEL, FIRST_WRITTEN_FILE_CHANNEL, LONGEST_FILE_BY_LINES, Legend, Opening,
+    OwnAddresses,
 };
 pub use lineage::Lineage;
 pub use manifest::{
@@ -72,10 +74,11 @@ pub use recorder::{
 };
 pub use recording::Recording;
 pub use replay::Replay;
+pub use requester::{InBulk, Rank, Requester};
 pub use reserve::Reserve;
 pub use search::{Hit, Search, TextPart, occurrences};
 pub use start::Start;
-pub use storage::{InBulk, REQUESTS_TO_A_STORE, create_folder, existing_folder};
+pub use storage::{REQUESTS_TO_A_STORE, create_folder, existing_folder};
 pub use stored_list::ChunkSet;
 pub use stream_offsets::{PlacedEvent, StreamOffsets};
 pub use traffic::{

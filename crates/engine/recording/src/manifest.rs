@@ -1,6 +1,6 @@
 //! The manifest: the one object that names all the others, written last.
 
-use std::sync::Arc;
+use std::{io::Write, sync::Arc};
 
 use bytes::Bytes;
 use contrail_machine::{End, Fault, InstructionCount, MEMORY_END, PAGE_SIZE, Span, Time};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Chunk, ChunkHash, Error, RecordingId, Side, Start,
-    checkpoint::{Checkpoint, chain_allowance, possible_sizes},
+    checkpoint::{Checkpoint, Encoding, chain_allowance, possible_sizes},
     index::{Block, MAX_BLOCK_EVENTS},
     maps::{self, Maps, Tile},
     state_hash::StateHash,
@@ -21,9 +21,10 @@ pub const MANIFEST_NAME: &str = "manifest";
 /// Enough to name several terabytes of chunks.
 pub const MAX_MANIFEST_BYTES: u64 = 32 << 20;
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 256 << 20;
-pub(crate) const FORMAT_VERSION: u32 = 4;
-/// Version 4 adds only the clock's lead, so a recording with no lead keeps this version, and its ID.
-pub(crate) const VERSION_WITHOUT_LEAD: u32 = 3;
+/// It differs from version 4 in its [checkpoints](Encoding), and states the clock's lead even if there is none.
+pub(crate) const FORMAT_VERSION: u32 = 5;
+/// This adds only the clock's lead to the one before, so a recording with no lead kept that version, and its ID.
+const VERSION_FOR_LEAD: u32 = 4;
 /// Earlier versions end before the list of maps.
 pub(crate) const FIRST_VERSION_WITH_MAPS: u32 = 3;
 /// In version 1 a delta may also leave out a page that was first written with zeros.
@@ -109,10 +110,14 @@ pub(crate) struct Contents {
     pub(crate) inputs: Log,
     pub(crate) outputs: Log,
     pub(crate) maps: Maps,
-    #[serde(skip_serializing_if = "is_zero")]
+    /// Whether these two follow is for [`write_ending`] to say.
+    #[serde(skip)]
     pub(crate) clock_lead: u64,
-    #[serde(skip_serializing_if = "Start::is_zero")]
+    #[serde(skip)]
     pub(crate) start: Start,
+    /// It is given by the version.
+    #[serde(skip)]
+    pub(crate) encoding: Encoding,
 }
 
 /// The events of one side.
@@ -272,6 +277,11 @@ impl Manifest {
             },
             clock_lead: stored.clock_lead,
             start: stored.start,
+            encoding: if self.version > VERSION_FOR_LEAD {
+                Encoding::Words
+            } else {
+                Encoding::Lines
+            },
         }
     }
 
@@ -293,8 +303,19 @@ impl std::fmt::Debug for Manifest {
 
 impl Contents {
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let version = if self.clock_lead > 0 { FORMAT_VERSION } else { VERSION_WITHOUT_LEAD };
-        seal(version, &postcard::to_stdvec(self).expect("numbers always encode"))
+        seal(self.version(), &self.body())
+    }
+
+    pub(crate) fn body(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self)
+            .and_then(|body| write_ending(body, self.version(), self.clock_lead, self.start));
+        body.expect("numbers always encode")
+    }
+
+    fn version(&self) -> u32 {
+        let newest =
+            if self.encoding == Encoding::Words { FORMAT_VERSION } else { VERSION_FOR_LEAD };
+        version_of_length(newest, self.clock_lead)
     }
 
     pub(crate) fn log(&self, side: Side) -> &Log {
@@ -332,8 +353,10 @@ impl StoredContents {
             outputs: StoredLog::decode(&mut decoder)?,
             map_instructions: if has_maps { decoder.value()? } else { 0 },
             tiles: if has_maps { decoder.list(|_| ())? } else { decoder.absent_list() },
-            clock_lead: match version > VERSION_WITHOUT_LEAD {
-                true => decoder.value().filter(|lead| (1..=MAX_CLOCK_LEAD).contains(lead))?,
+            clock_lead: match version >= VERSION_FOR_LEAD {
+                true => decoder.value().filter(|&lead| {
+                    lead <= MAX_CLOCK_LEAD && version_of_length(version, lead) == version
+                })?,
                 false => 0,
             },
             start: Start::default(),
@@ -411,7 +434,7 @@ impl StoredContents {
     }
 
     /// Checks all that readers rely on without checking it again. That includes a bound on every
-    /// number by which anybody loops or allocates: `docs/internals/recording-format.md` lists them.
+    /// number by which anybody loops or allocates: `FORMAT.md` lists them.
     fn check(&self) -> Result<(), &'static str> {
         require(self.streams().iter().all(|stream| stream.is_within_limits), IMPOSSIBLE_CHUNK)?;
         require(self.program.len <= MAX_PROGRAM_BYTES, "names too large a program")?;
@@ -527,6 +550,24 @@ impl StoredLog {
         }
         require(position == self.bytes.len, "lists bytes that belong to no event")
     }
+}
+
+/// The version of a length with this lead, in a run whose later lengths have `later_version`.
+pub(crate) fn version_of_length(later_version: u32, clock_lead: u64) -> u32 {
+    later_version - u32::from(later_version == VERSION_FOR_LEAD && clock_lead == 0)
+}
+
+/// Adds the fields that follow the maps.
+pub(crate) fn write_ending<W: Write>(
+    mut body: W,
+    version: u32,
+    clock_lead: u64,
+    start: Start,
+) -> postcard::Result<W> {
+    if version >= VERSION_FOR_LEAD {
+        body = postcard::to_io(&clock_lead, body)?;
+    }
+    if start.is_zero() { Ok(body) } else { postcard::to_io(&start, body) }
 }
 
 /// Puts the header before an encoded [`Contents`], and the checksum after it.

@@ -11,7 +11,7 @@ use contrail_machine::{Address, Event, InstructionCount, Memory, Observer, Posit
 
 use crate::{
     Chunk, ChunkHash, Error, Manifest, Recording, Side, Stamp, checkpoint::CheckpointEncoder,
-    stream::Stream,
+    chunk::Level, stream::Stream,
 };
 
 /// A chunk has the stamp of the last checkpoint that was saved, and at worst one in so many is.
@@ -67,7 +67,7 @@ impl Recording {
         let from = earlier.last().map_or(start.instructions, |last| last.instructions);
         let mut offset = earlier.last().map_or(start.checkpoint_bytes, |last| last.end);
         let mut replay = self.replay_from(from, Memory::new().map_err(Error::host)?)?;
-        let mut encoder = CheckpointEncoder::after(replay.machine());
+        let mut encoder = CheckpointEncoder::after(replay.machine(), self.contents().encoding);
         let mut window = Window { range: range.clone(), bytes: Vec::new() };
         let later = later.iter().map(|checkpoint| (checkpoint.instructions, checkpoint.is_key));
         for (moment, is_key) in later.chain([(self.facts().instructions, ends_with_key)]) {
@@ -75,8 +75,7 @@ impl Recording {
             encoder.encode(replay.machine(), is_key, |bytes| {
                 window.take(offset, bytes);
                 offset += bytes.len() as u64;
-                Ok(())
-            })?;
+            });
             if offset >= range.end {
                 break;
             }
@@ -95,7 +94,7 @@ impl Recording {
         self.pack_as(hash, &window.bytes, last.instruction)
     }
 
-    /// Finds the stamp with which `content`, of a chunk that was full by `moment`, has `hash`.
+    /// Finds the level and the stamp with which `content`, of a chunk that was full by `moment`, has `hash`.
     fn pack_as(
         &self,
         hash: ChunkHash,
@@ -105,9 +104,11 @@ impl Recording {
         let earlier = self.checkpoints().into_iter().rev().filter(|&earlier| earlier <= moment);
         let lasting = earlier.take(STAMPS_TRIED_MAX).map(|saved| Some(Stamp::Lasting(saved)));
         let copy = Some(Stamp::Copy(self.facts().instructions));
-        for stamp in [None, copy].into_iter().chain(lasting) {
-            let (chunk, stored) = Chunk::pack(content, stamp)?;
-            if chunk.hash == hash {
+        let stamps = Vec::from_iter([None, copy].into_iter().chain(lasting));
+        for level in [Level::Tight, Level::Usual, Level::Quick] {
+            let (_, unstamped) = Chunk::pack(content, None, level)?;
+            let mut candidates = stamps.iter().map(|&stamp| Chunk::restamp(&unstamped, stamp));
+            if let Some(stored) = candidates.find(|stored| ChunkHash::of(stored) == hash) {
                 return Ok(Some(stored));
             }
         }

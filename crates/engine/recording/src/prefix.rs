@@ -17,7 +17,9 @@ use crate::{
     Chunk, ChunkSet, Error, Manifest, RecordingId, Start,
     checkpoint::Checkpoint,
     index::Block,
-    manifest::{FIRST_VERSION_WITH_MAPS, MAGIC, StoredContents, StoredLog, VERSION_WITHOUT_LEAD},
+    manifest::{
+        FIRST_VERSION_WITH_MAPS, MAGIC, StoredContents, StoredLog, version_of_length, write_ending,
+    },
     maps::Tile,
     state_hash::StateHash,
     storage::Storage,
@@ -240,7 +242,7 @@ impl Truncated<'_> {
     /// Writes what `seal` would give, a little at a time.
     fn write<W: Write>(&self, version: u32, mut writer: W) -> io::Result<W> {
         // A later length may have a lead that this one lacks.
-        let version = if self.clock_lead > 0 { version } else { version.min(VERSION_WITHOUT_LEAD) };
+        let version = version_of_length(version, self.clock_lead);
         writer.write_all(MAGIC)?;
         writer.write_all(&version.to_le_bytes())?;
         let body = BufWriter::new(Hashing(blake3::Hasher::new(), writer));
@@ -249,12 +251,8 @@ impl Truncated<'_> {
             let maps = (self.map_instructions, &self.tiles);
             body = postcard::to_io(&maps, body).map_err(io::Error::other)?;
         }
-        if self.clock_lead > 0 {
-            body = postcard::to_io(&self.clock_lead, body).map_err(io::Error::other)?;
-        }
-        if !self.start.is_zero() {
-            body = postcard::to_io(&self.start, body).map_err(io::Error::other)?;
-        }
+        body =
+            write_ending(body, version, self.clock_lead, self.start).map_err(io::Error::other)?;
         let Hashing(checksum, mut writer) =
             body.into_inner().map_err(io::IntoInnerError::into_error)?;
         writer.write_all(checksum.finalize().as_bytes())?;

@@ -370,15 +370,21 @@ impl<'a> Recorder<'a> {
         self.set_checkpoint_timer();
         self.set_length_timers();
         self.set_interim_timer(Duration::ZERO);
+        let limit = self.world.calls.traffic.limit();
         loop {
             let now = self.machine.cpu.instructions;
+            if let Some((_, fault)) = limit.filter(|&(last, _)| last <= now) {
+                return Ok(End::Fault(fault));
+            }
             let until = slice_end.min(self.schedule.latest()).min(self.maps.next_stop(now));
+            let until = limit.map_or(until, |(last, _)| last.min(until));
             let mut observer = native.marking(&mut self.maps.marker, &mut self.schedule);
             let outcome = self.machine.run(until, &mut self.world, &mut observer);
             let chore = match outcome {
                 Ok(Some(end)) => return Ok(end),
                 Ok(None) => self.overdue(),
                 Err(Interruption::Due(chore)) => Some(chore),
+                Err(Interruption::Over(fault)) => return Ok(End::Fault(fault)),
                 Err(Interruption::Stopped(reason)) => return Err(reason),
                 Err(Interruption::OutOfPatience) => return self.stop(),
             };

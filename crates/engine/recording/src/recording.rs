@@ -141,7 +141,8 @@ impl Recording {
         elf: ElfFile,
         program: &Arc<Program>,
     ) -> Recording {
-        let (native, meeting) = (Native::of(program), Meeting::default());
+        let instructions = contents.instructions.0.saturating_sub(contents.start.instructions.0);
+        let (native, meeting) = (Native::of(program).for_run_of(instructions), Meeting::default());
         let shared =
             Shared { manifest, contents, elf, native, meeting, memos: IndexMemos::default() };
         Recording { shared: Arc::new(shared), storage }

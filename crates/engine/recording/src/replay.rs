@@ -138,21 +138,28 @@ impl Replay {
         } else if now < contents.start.instructions {
             return Err(Error::BeforeStart(format!("instruction {now}")));
         }
-        let [inputs, outputs] = [Side::Inputs, Side::Outputs].map(|side| {
-            Cursor::new(length, side, |block| block.summary.instructions.last >= now.0)
-        });
-        let mut input_bytes = length.log_reader(Side::Inputs);
-        input_bytes.seek(self.machine.cpu.input_position.0..u64::MAX);
-        self.world = RecordedWorld {
-            inputs: Expected::new(Side::Inputs, inputs, now, length.facts().inputs)?,
-            outputs: Expected::new(Side::Outputs, outputs, now, length.facts().outputs)?,
-            input_bytes,
-        };
+        self.world = RecordedWorld::at(length, &self.machine.cpu)?;
         self.machine.memory.limit_pages(contents.pages as usize);
         self.next_checkpoint =
             contents.checkpoints.partition_point(|checkpoint| checkpoint.instructions <= now);
-        (self.recording, self.outcome) = (length.clone(), None);
+        (self.recording, self.native, self.outcome) =
+            (length.clone(), length.native().clone(), None);
         Ok(())
+    }
+
+    /// A second replay from the same moment, for the price of copying the guest's memory.
+    pub fn fork(&self, memory: Memory) -> Result<Replay, Error> {
+        let mut machine = self.machine.fork(memory);
+        machine.memory.limit_pages(self.recording.contents().pages as usize);
+        Ok(Replay {
+            recording: self.recording.clone(),
+            world: RecordedWorld::at(&self.recording, &machine.cpu)?,
+            machine,
+            native: self.native.clone(),
+            hasher: self.hasher.clone(),
+            next_checkpoint: self.next_checkpoint,
+            outcome: self.outcome.clone(),
+        })
     }
 
     /// From now on `tell` hears `true` whenever the replay stops for events that the store has yet
@@ -164,8 +171,18 @@ impl Replay {
         self.world.input_bytes.report_waits_to(onlooker);
     }
 
+    /// What a replay of this recording is to run, with any observer.
+    pub fn native(&self) -> Native {
+        self.native.clone()
+    }
+
     pub fn machine(&self) -> &Machine {
         &self.machine
+    }
+
+    /// See [`Machine::try_function`]. The replay can go on afterwards.
+    pub fn try_function(&mut self, function: contrail_machine::Address) -> Option<Vec<u8>> {
+        self.machine.try_function(function)
     }
 
     pub fn into_machine(self) -> Machine {
@@ -235,6 +252,22 @@ impl Replay {
             return Err(Error::diverged(self.machine.cpu.instructions, problem));
         }
         Ok(())
+    }
+}
+
+impl RecordedWorld {
+    fn at(recording: &Recording, cpu: &Cpu) -> Result<RecordedWorld, Error> {
+        let now = cpu.instructions;
+        let [inputs, outputs] = [Side::Inputs, Side::Outputs].map(|side| {
+            Cursor::new(recording, side, |block| block.summary.instructions.last >= now.0)
+        });
+        let mut input_bytes = recording.log_reader(Side::Inputs);
+        input_bytes.seek(cpu.input_position.0..u64::MAX);
+        Ok(RecordedWorld {
+            inputs: Expected::new(Side::Inputs, inputs, now, recording.facts().inputs)?,
+            outputs: Expected::new(Side::Outputs, outputs, now, recording.facts().outputs)?,
+            input_bytes,
+        })
     }
 }
 

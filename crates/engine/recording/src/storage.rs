@@ -15,7 +15,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Chunk, Error, MANIFEST_NAME, MAX_MANIFEST_BYTES, interim::adopt_interim_save};
+use crate::{Chunk, Error, InBulk, MANIFEST_NAME, MAX_MANIFEST_BYTES, interim::adopt_interim_save};
 
 /// A loaded store takes up to 0.3 s to answer, in which a restore would use about this many chunks.
 pub const REQUESTS_TO_A_STORE: usize = 32;
@@ -28,11 +28,6 @@ static SPARE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.worker_threads(2).thread_name("recording-store").enable_all();
     builder.build().expect("the host can start two threads")
 });
-
-/// Among a request's extensions if it is one of the many that a restore makes at once. A store that
-/// has to queue requests should let the others pass these.
-#[derive(Clone, Copy, Debug)]
-pub struct InBulk;
 
 /// A store rooted at one recording, and the runtime that drives its requests.
 #[derive(Clone, Debug)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Chunk, Error, MAX_CHUNK_BYTES,
     buffers::Buffers,
-    chunk::MAX_CONTENT_BYTES,
+    chunk::{Level, MAX_CONTENT_BYTES},
     recorder::HashWork,
     storage::{Onlooker, Prefetcher, Storage},
     tail::OpenChunks,
@@ -46,6 +46,7 @@ pub(crate) struct StreamWriter {
     /// How many bytes are in ended chunks.
     ended: u64,
     listener: Option<SyncSender<HashWork>>,
+    level: Level,
 }
 
 #[derive(Debug)]
@@ -159,6 +160,10 @@ impl StreamWriter {
         StreamWriter { listener: Some(listener), ..StreamWriter::default() }
     }
 
+    pub(crate) fn with_level(level: Level) -> StreamWriter {
+        StreamWriter { level, ..StreamWriter::default() }
+    }
+
     pub(crate) fn len(&self) -> u64 {
         self.len
     }
@@ -191,7 +196,7 @@ impl StreamWriter {
                     .expect("the listener outlives the writer");
             }
             self.ended += content.len() as u64;
-            self.tickets.push(uploader.upload(content));
+            self.tickets.push(uploader.upload_as(content, uploader.stamp, self.level));
             self.ends.push(self.ended);
             uploader.count_chunk_in_manifest();
         }

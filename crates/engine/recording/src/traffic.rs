@@ -7,7 +7,9 @@ use std::{
     io::{self, BufRead, BufReader, BufWriter, Read, Write},
 };
 
-use contrail_machine::{Channel, Cpu, RANDOM_CHANNEL, Received, Time};
+use contrail_machine::{
+    Channel, Cpu, Fault, InstructionCount, RANDOM_CHANNEL, Received, Time, World,
+};
 
 pub use pipe::PipedTraffic;
 
@@ -20,6 +22,16 @@ pub trait Traffic {
     /// From 1 to `capacity` bytes of the oldest waiting message, or `None` once none is left.
     /// Times must never decrease, and channels must be below those of the clock and random bytes.
     fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError>;
+
+    /// Traffic that has clock readings, random bytes and times of its own answers every call itself.
+    fn as_world(&mut self) -> Option<&mut dyn World<Error = TrafficError>> {
+        None
+    }
+
+    /// The run is ended with this fault once so many instructions have completed.
+    fn limit(&self) -> Option<(InstructionCount, Fault)> {
+        None
+    }
 
     /// Whether a `receive` can be kept waiting for long.
     fn can_fall_silent(&self) -> bool {
@@ -49,6 +61,11 @@ pub trait Traffic {
     /// What the guest's clock reads, if that ignores steps of the clock that events go by.
     fn steady_time(&mut self) -> Option<Time> {
         None
+    }
+
+    /// Asked just before each event: whether `real_time` would give it a time that is far ahead.
+    fn needs_clock_set_back(&mut self) -> bool {
+        false
     }
 
     /// Whether `real_time` has just gone back after all, since it was far ahead. The times of one
@@ -101,6 +118,9 @@ pub enum TrafficError {
     /// The recorder was told to stop before its pipe had ended.
     #[error("the recorder was stopped before any traffic had come")]
     Interrupted,
+    /// The run is to end before this call, and be saved with that fault.
+    #[error("{0}")]
+    Over(Fault),
 }
 
 /// Traffic that is made as it is needed.

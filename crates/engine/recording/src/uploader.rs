@@ -26,6 +26,7 @@ use tokio::{
 use crate::{
     Chunk, Error, Notice, Part, PartKind, Saving, Stamp,
     buffers::Buffers,
+    chunk::Level,
     storage::{Storage, block_on},
     stream::Piece,
 };
@@ -180,10 +181,17 @@ impl Uploader {
 
     /// A failure shows in the ticket and in [`check`](Self::check), so it leaves no writer half way.
     pub(crate) fn upload(&mut self, content: Bytes) -> Ticket {
-        self.upload_stamped(content, self.stamp)
+        self.upload_as(content, self.stamp, Level::Usual)
     }
 
-    pub(crate) fn upload_stamped(&mut self, content: Bytes, stamp: Option<Stamp>) -> Ticket {
+    pub(crate) fn upload_as(
+        &mut self,
+        content: Bytes,
+        stamp: Option<Stamp>,
+        level: Level,
+    ) -> Ticket {
+        // A tail is made every second, and is soon replaced.
+        let level = if matches!(stamp, Some(Stamp::Copy(_))) { Level::Quick } else { level };
         let room =
             match self.writer.check_failure().and_then(|()| self.wait_for_room(content.len())) {
                 Ok(room) => room,
@@ -199,7 +207,7 @@ impl Uploader {
             let store = async {
                 let len = content.len() as u32;
                 let thread = writer.packing_threads.acquire().await;
-                let packing = writer.storage.compute(move || Chunk::pack(&content, stamp));
+                let packing = writer.storage.compute(move || Chunk::pack(&content, stamp, level));
                 let (chunk, stored) = packing.join().await?;
                 drop(thread);
                 let bytes = stored.len().max(MIN_CHUNK_BYTES) as u32;

@@ -38,6 +38,7 @@ pub enum ErrorCode {
     UnknownUpload,
     UnknownChunk,
     UnknownEvent,
+    UnknownWatch,
     /// A chunk's bytes do not match the hash that they were sent under.
     WrongHash,
     /// The manifest names chunks that have not been sent.
@@ -96,7 +97,7 @@ impl ErrorCode {
             Unauthenticated => StatusCode::UNAUTHORIZED,
             Forbidden => StatusCode::FORBIDDEN,
             UnknownRoute | UnknownQuery | UnknownRecording | UnknownToken | UnknownUpload
-            | UnknownChunk | UnknownEvent => StatusCode::NOT_FOUND,
+            | UnknownChunk | UnknownEvent | UnknownWatch => StatusCode::NOT_FOUND,
             IdempotencyConflict | Cancelled | IncompleteUpload | RecordingInUse | NameTaken
             | ClaimChanged => StatusCode::CONFLICT,
             PreconditionRequired => StatusCode::PRECONDITION_REQUIRED,

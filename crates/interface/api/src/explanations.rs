@@ -29,13 +29,22 @@ pub struct Explanation {
     /// In time order, from the call that read the input to the call that sent the output. There
     /// are none without a flow, and never more than 200.
     pub steps: Vec<Step>,
+    /// Under `index`, where `table` would lose this path: in time order, and at most eight.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cuts: Vec<Cut>,
     /// How many instructions were replayed to find the steps.
     pub instructions_traced: Big,
 }
 
 impl Explanation {
     pub fn no_flow(note: PolicyNote) -> Explanation {
-        Explanation { note, flows: false, steps: Vec::new(), instructions_traced: Big(0) }
+        Explanation {
+            note,
+            flows: false,
+            steps: Vec::new(),
+            cuts: Vec::new(),
+            instructions_traced: Big(0),
+        }
     }
 }
 
@@ -53,6 +62,12 @@ pub struct Step {
     pub code: Code,
     /// Where the function was called, if that was seen. It tells one `memcpy` from another.
     pub caller: Option<Code>,
+    /// The calls by which `code` was inlined, from the innermost out. `caller` follows those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inlined_into: Vec<Code>,
+    /// If the guest is an interpreter, such as the kit's Python, the line of the script that it was running.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub script: Option<Code>,
     /// Where the value was before. An `input` has none.
     pub from: Option<Place>,
     /// Where it was after, which is where the next step finds it. An `output` has none.
@@ -71,10 +86,26 @@ pub enum StepKind {
     Copy,
     Arithmetic,
     /// The value was part of the address of a load or a store. `index` follows that, and `table`
-    /// does for a load of a constant.
+    /// does for a look-up.
     Address,
     Loop,
     Output,
+}
+
+/// A load or a store whose address carried the value, and which is no look-up that `table` follows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Cut {
+    /// How many instructions completed before it.
+    pub instruction: Big,
+    pub pc: u32,
+    pub code: Code,
+    /// The function that has the instruction, into which that of `code` may be inlined.
+    pub function: Option<String>,
+    pub is_store: bool,
+    /// What it read or wrote.
+    pub address: u32,
+    /// The global variable at that address.
+    pub table: Option<String>,
 }
 
 /// What the guest's ELF file says of an instruction.

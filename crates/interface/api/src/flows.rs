@@ -63,7 +63,7 @@ pub enum Fate {
     Missing,
     /// The recording does not give the addresses of their channel.
     Unaddressed,
-    /// The flow had crossed too many times to be followed further.
+    /// The flow had crossed too many times to be followed further, or had gone beyond the 1,000 nearest runs.
     NotFollowed,
     /// Their other end may be in a part of an unfinished run that had not been saved.
     Unsaved,

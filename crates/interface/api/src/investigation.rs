@@ -16,14 +16,17 @@ pub struct Crash {
     pub assembly: Option<String>,
     /// The registers that held the bad address, target or call number at that moment.
     pub operands: Vec<Operand>,
-    /// That instruction, and then each caller. At most 32.
+    /// That instruction, and then each caller, also those that it was inlined into. At most 64.
     pub stack: Vec<Frame>,
+    /// If the guest is an interpreter, the same for its script.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub script_stack: Vec<crate::Code>,
     /// The last message that the guest had received.
     pub request: Option<Excerpt>,
 }
 
 impl Crash {
-    pub const FRAMES_MAX: usize = 32;
+    pub const FRAMES_MAX: usize = 64;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -208,7 +211,7 @@ pub enum Grouping {
 }
 
 /// How the bytes of a connection divide into requests and replies, which must come in the same order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Framing {
     /// HTTP/1.0 and HTTP/1.1.
@@ -273,7 +276,7 @@ pub struct AnswerEvents {
     pub skipped: Big,
     /// The next 50 of those.
     pub listed: Vec<Excerpt>,
-    /// How many further events may fit the `peer`, but have lost theirs, since the openings of their connections have expired.
+    /// How many further events may fit the `peer`, but have no known peer: their connection's start has expired, or a traffic file gave no addresses for it.
     #[serde(default)]
     pub unknown_peers: Big,
     /// All their groups, the largest first. After 10,000 groups, the rest make one, named `(others)`.

@@ -10,14 +10,14 @@ use contrail_recording::{Ending, Recording};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Big, SavedRecording, moment::calendar};
+use crate::{Big, RecordingFilter, SavedRecording, moment::calendar};
 
 /// How long a question waits for live runs to save. A recorder sends every 3 to 8 s, and a client gives
 /// a node 20 s.
 pub const SAVES_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const SAVES_POLL_PERIOD: Duration = Duration::from_millis(500);
 /// A run that has been silent for longer is not waited for.
-const SAVING_PAUSE_NANOSECONDS_MAX: u64 = 30_000_000_000;
+pub const SAVING_PAUSE_NANOSECONDS_MAX: u64 = 30_000_000_000;
 /// A run may be older than its known start: clocks differ, and some recorders only give the time of their upload.
 const LATE_START_NANOSECONDS_MAX: u64 = 3_600_000_000_000;
 
@@ -84,8 +84,11 @@ impl KnownSpan {
         Ok(KnownSpan { clock_lead, ..KnownSpan::new(events, lacks, lifetime) })
     }
 
-    /// `claim` is at its freshest length. `all` has every claim that the user may read, whatever was chosen.
-    pub fn of_claim(claim: &SavedRecording, all: &[SavedRecording]) -> KnownSpan {
+    /// `claim` is at its freshest length. `all` has each namesake that the user may read, whatever was chosen.
+    pub fn of_claim<'a>(
+        claim: &SavedRecording,
+        all: impl IntoIterator<Item = &'a SavedRecording>,
+    ) -> KnownSpan {
         let events = claim.first_time.zip(claim.last_time);
         let events = events.map(|(Big(first), Big(last))| Range { first, last });
         let lacks = [claim.facts.kept_from.is_some(), claim.is_unfinished()];
@@ -188,17 +191,32 @@ impl Present {
 
 impl SavedRecording {
     /// Nothing is known beyond a length that is no run's newest.
-    pub fn lifetime_of(id: &str, all: &[SavedRecording]) -> Lifetime {
-        let newest = all.iter().cloned().map(SavedRecording::freshest).find(|it| it.id == id);
-        newest.map(|claim| claim.lifetime(all)).unwrap_or_default()
+    /// `list` gives the claims that fit a filter, and that the user may read.
+    pub async fn lifetime_of<E, F: Future<Output = Result<Vec<SavedRecording>, E>>>(
+        id: &str,
+        list: impl Fn(RecordingFilter) -> F,
+    ) -> Result<Lifetime, E> {
+        let holders = list(RecordingFilter::with_id(id)).await?;
+        let mut names = HashSet::new();
+        for name in holders.iter().map(SavedRecording::requested_name) {
+            if names.insert(name) {
+                let all = list(RecordingFilter::going_by(name)).await?;
+                let mut newest = all.iter().cloned().map(SavedRecording::freshest);
+                if let Some(claim) = newest.find(|claim| claim.id == id) {
+                    return Ok(claim.lifetime(&all));
+                }
+            }
+        }
+        Ok(Lifetime::default())
     }
 
-    fn lifetime(&self, all: &[SavedRecording]) -> Lifetime {
+    fn lifetime<'a>(&self, all: impl IntoIterator<Item = &'a SavedRecording>) -> Lifetime {
         let start = |other: &SavedRecording| match (other.facts.kept_from, other.first_time) {
             (None, Some(Big(first))) => first,
             _ => other.started(),
         };
-        let namesakes = all.iter().filter(|it| self.is_unfinished() && it.is_namesake_of(self));
+        let namesakes = all.into_iter().take_while(|_| self.is_unfinished());
+        let namesakes = namesakes.filter(|it| it.is_namesake_of(self));
         let heard_at = [self.saved_until, self.last_time].iter().flatten().map(|it| it.0).max();
         Lifetime {
             began: Some(self.started()),
@@ -232,7 +250,6 @@ impl fmt::Display for Gaps {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::RecordingFilter;
 
     const HOUR: u64 = 3_600_000_000_000;
 

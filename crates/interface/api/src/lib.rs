@@ -8,6 +8,7 @@ mod flows;
 mod graphs;
 mod investigation;
 mod known_span;
+mod leaks;
 mod length_counts;
 mod moment;
 mod names;
@@ -15,17 +16,21 @@ mod number;
 mod policy;
 mod queries;
 mod recordings;
+mod reruns;
 mod sign_on;
 mod spec;
 mod time_bounds;
 mod tokens;
 mod views;
+mod watches;
 
 pub use crate::graphs::{Follower, FollowerList, Graph, GraphList, GraphState};
 pub use audit::{AuditEntry, AuditFilter, AuditPage, AuditedAction};
 pub use cluster::{ClusterView, LoadPage, LoadRequest, LoadedNode, NodeLoad, NodeView};
 pub use error::{ApiError, ErrorCode};
-pub use explanations::{Code, Explanation, ExplanationRequest, Place, Repeats, Step, StepKind};
+pub use explanations::{
+    Code, Cut, Explanation, ExplanationRequest, Place, Repeats, Step, StepKind,
+};
 pub use flows::{
     Across, Direction, Fate, FlowLeg, FlowPart, FlowRequest, FlowSummary, RecordingName,
 };
@@ -35,8 +40,10 @@ pub use investigation::{
     RequestOfReply, Suspect, Variable, VariableRequest,
 };
 pub use known_span::{
-    Gaps, KnownSpan, Lifetime, Present, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, unix_nanoseconds,
+    Gaps, KnownSpan, Lifetime, Present, SAVES_POLL_PERIOD, SAVES_WAIT_MAX,
+    SAVING_PAUSE_NANOSECONDS_MAX, unix_nanoseconds,
 };
+pub use leaks::{Leak, LeakKind, LeakPage, LeakQuestion, LeaksRequest, SourcePattern};
 pub use length_counts::LengthCounts;
 pub use moment::{Moment, MomentError, times_between};
 pub use names::{Named, Readable, absent_names, fits_pattern};
@@ -53,6 +60,10 @@ pub use recordings::{
     RecordingList, RetentionAdvice, RunFacts, SavedRecording, Upload, UploadOptions,
     with_clock_lead,
 };
+pub use reruns::{
+    Difference, DifferenceCounts, DifferenceKind, Divergence, FileUse, NewFile, Rerun, RerunEnd,
+    RerunRequest, TextChange,
+};
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;
 pub use tokens::{
@@ -62,4 +73,7 @@ pub use views::{
     AnswerPage, AnswerPageRequest, Cell, EventPage, EventSearch, EventSide, Excerpt,
     ExcerptRequest, Lane, ManyEventsPage, ManyEventsSearch, Panel, Passage, Picture,
     PictureRequest, Stretch, Tie, Timeline, TimelineRequest, Window, WindowRequest,
+};
+pub use watches::{
+    Alert, AlertKind, AlertPage, AlertsRequest, NewWatch, Watch, WatchList, WatchState,
 };

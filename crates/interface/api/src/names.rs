@@ -10,7 +10,7 @@ use contrail_recording::RecordingId;
 use crate::recordings::NAME_SUFFIX_DIGITS;
 use crate::{ApiError, ErrorCode, Moment, RecordingFilter, SavedRecording};
 
-/// The claims that a user may read, among which a name is resolved.
+/// The claims that a user may read and that a name may stand for.
 #[derive(Debug)]
 pub struct Readable {
     /// Each at its newest length.
@@ -27,6 +27,28 @@ pub struct Named {
 }
 
 impl Readable {
+    /// Those for `wanted`. `list` gives the claims that fit a filter, and that the user may read.
+    pub async fn find<E, F: Future<Output = Result<Vec<SavedRecording>, E>>>(
+        wanted: &str,
+        list: impl Fn(RecordingFilter) -> F,
+    ) -> Result<Readable, E> {
+        let mut newest = list(RecordingFilter::going_by(wanted)).await?;
+        if let Some((name, _)) = wanted.rsplit_once('@') {
+            let mut timed = list(RecordingFilter::going_by(name)).await?;
+            timed.retain(|claim| newest.iter().all(|known| known.claim != claim.claim));
+            newest.extend(timed);
+        }
+        let mut by_digits = Vec::new();
+        if RecordingId::may_begin_with(wanted) {
+            by_digits = list(RecordingFilter::with_id(wanted)).await?;
+            // The error says whether the length may have expired, which any run's can have.
+            if by_digits.is_empty() && newest.is_empty() {
+                newest = list(RecordingFilter::default()).await?;
+            }
+        }
+        Ok(Readable { newest, by_digits })
+    }
+
     /// What `user` means by `wanted`: a name, the start of an ID, or `NAME@TIME`.
     pub fn resolve(self, user: &str, wanted: &str) -> Result<Named, ApiError> {
         let Readable { newest, by_digits } = self;
@@ -113,7 +135,7 @@ fn at_moment<'a>(
     name: &str,
     moment: Moment,
 ) -> Result<Vec<&'a SavedRecording>, ApiError> {
-    let filter = RecordingFilter { of: Some(name.into()), ..RecordingFilter::default() };
+    let filter = RecordingFilter::going_by(name);
     let mut found: Vec<_> =
         all.iter().filter(|claim| claim.name == wanted || filter.fits(claim)).collect();
     let owners: BTreeSet<&str> = found.iter().map(|claim| claim.owner.as_str()).collect();
@@ -135,7 +157,7 @@ fn not_found(all: &[SavedRecording], wanted: &str) -> ApiError {
     let may_have_expired = match wanted.rsplit_once('@') {
         Some((name, time)) => {
             let times = time.parse().ok().and_then(Moment::dated);
-            let filter = RecordingFilter { of: Some(name.into()), ..RecordingFilter::default() };
+            let filter = RecordingFilter::going_by(name);
             trimmed.any(|(claim, expired)| {
                 filter.fits(claim) && times.is_none_or(|it| it.first <= expired.last)
             })
@@ -144,7 +166,7 @@ fn not_found(all: &[SavedRecording], wanted: &str) -> ApiError {
     };
     let problem = match may_have_expired {
         true => format!(
-            "nothing that is kept is {wanted:.300}, which may have expired with the start of its run; a run's name covers all that is kept"
+            "{wanted:.300} was not found, and may have expired with the start of its run; ask by the run's name, which covers all that is kept"
         ),
         false => format!(
             "there is no recording {wanted:.300} on this cluster; `contrail recordings` lists them"

@@ -4,7 +4,7 @@ use contrail_query::Row;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Across, ApiError, Big, Spec};
+use crate::{Across, ApiError, Big, SourcePattern, Spec};
 
 /// The header that makes a submission safe to repeat.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
@@ -25,11 +25,14 @@ pub struct NewQuery {
     // It gains an answer that owes nothing to the graph, so set it to check a linked answer
     // (`journal/one-benchmark-program.md`). Off by default, since it is slower: a narrow query on
     // 5e9 instructions of routing took 1.23 s cold, and a median of 0.055 s linked
-    // (`docs/internals/benchmarks.md`).
+    // (`journal/earlier-documents/benchmarks.md`).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cold: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub across: Option<Across>,
+    /// The status has the terms that it became.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub matching: Option<SourcePattern>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

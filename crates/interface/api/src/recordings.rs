@@ -1,6 +1,6 @@
 //! Recordings, and the uploads that make them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 
 use contrail_query::Range;
@@ -59,6 +59,9 @@ pub struct SavedRecording {
     /// In a list, for a run that was cut short: its recorder is known to have been gone by this time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub over_by: Option<Big>,
+    /// In the reply to a save: queries are being asked about the run, so its recorder should send every save.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_asked_about: bool,
 }
 
 /// A length whose ID stays good for about two minutes, or far longer once a request has named it.
@@ -147,12 +150,15 @@ pub struct RunFacts {
     pub kept_from: Option<KeptFrom>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct RecordingList {
     pub recordings: Vec<SavedRecording>,
     /// The runs of such names and labels that have begun, and have saved nothing yet.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub newcomers: Vec<Newcomer>,
+    /// Present if `limit` has left claims out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -172,7 +178,7 @@ pub struct Newcomer {
 
 impl From<Vec<SavedRecording>> for RecordingList {
     fn from(recordings: Vec<SavedRecording>) -> RecordingList {
-        RecordingList { recordings, newcomers: Vec::new() }
+        RecordingList { recordings, ..RecordingList::default() }
     }
 }
 
@@ -288,6 +294,8 @@ pub struct ManifestOptions {
     pub last: Option<bool>,
     /// The length is only for questions about the last few seconds. Nothing is promised of it.
     pub fresh: Option<bool>,
+    /// With `fresh`: such lengths come every second and not every three, so three times as many are kept.
+    pub frequent: Option<bool>,
 }
 
 /// A comparison of the catalog with the store. What it found is given once it has ended.
@@ -366,6 +374,13 @@ pub struct RecordingFilter {
     #[serde(default, deserialize_with = "crate::time_bounds::last_nanosecond")]
     #[param(value_type = Option<String>)]
     pub to: Option<Big>,
+    /// For a search: also list the runs that may lack events of that time, and whatever else tells what they lack.
+    /// Only `names`, `labels`, `from` and `to` narrow such a list.
+    pub to_search: Option<bool>,
+    /// List at most so many claims. Only the first page has the newcomers.
+    pub limit: Option<u32>,
+    /// The previous page's `next`.
+    pub start: Option<String>,
 }
 
 impl SavedRecording {
@@ -386,7 +401,7 @@ impl SavedRecording {
     }
 
     /// The name less the suffix that it got if it was taken. A user's own names may have a `~` too.
-    pub(crate) fn requested_name(&self) -> &str {
+    pub fn requested_name(&self) -> &str {
         let own_suffix = self.claim.get(..NAME_SUFFIX_DIGITS);
         let parts = self.name.rsplit_once('~').filter(|&(_, suffix)| Some(suffix) == own_suffix);
         parts.map_or(&self.name, |(requested, _)| requested)
@@ -394,6 +409,14 @@ impl SavedRecording {
 }
 
 impl RecordingFilter {
+    pub fn with_id(digits: &str) -> RecordingFilter {
+        RecordingFilter { id: Some(digits.into()), ..RecordingFilter::default() }
+    }
+
+    pub fn going_by(name: &str) -> RecordingFilter {
+        RecordingFilter { of: Some(name.into()), ..RecordingFilter::default() }
+    }
+
     /// For a question about many recordings, which gives no run to take a date from.
     pub fn of_runs(
         names: Option<String>,
@@ -429,8 +452,12 @@ impl RecordingFilter {
         let all = Vec::from_iter(claims.into_iter().map(SavedRecording::freshest));
         let (at_any_time, mut seen) = (self.at_any_time(), BTreeSet::new());
         let fitting = all.iter().filter(|claim| at_any_time.fits(claim));
-        let mut runs =
-            Vec::from_iter(fitting.map(|it| (it.clone(), KnownSpan::of_claim(it, &all))));
+        let mut by_name = HashMap::<_, Vec<_>>::new();
+        all.iter().for_each(|it| by_name.entry(it.requested_name()).or_default().push(it));
+        let span_of = |claim: &SavedRecording| {
+            KnownSpan::of_claim(claim, by_name[claim.requested_name()].iter().copied())
+        };
+        let mut runs = Vec::from_iter(fitting.map(|it| (it.clone(), span_of(it))));
         // Of runs that share a length, the one that lags most must speak for all.
         runs.sort_by_key(|(claim, _)| claim.saved_until.map_or(u64::MAX, |time| time.0));
         runs.retain(|(claim, span)| {
@@ -453,7 +480,8 @@ impl RecordingFilter {
         RecordingFilter { from: None, to: None, ..self.clone() }
     }
 
-    fn fits_names_and_labels(&self, names: &[&str], labels: &BTreeMap<String, String>) -> bool {
+    /// `names` are those of one run.
+    pub fn fits_names_and_labels(&self, names: &[&str], labels: &BTreeMap<String, String>) -> bool {
         let is_named = |pattern: &String| names.iter().any(|name| fits_pattern(pattern, name));
         self.names.as_ref().is_none_or(is_named)
             && self.labels.as_ref().is_none_or(|wanted| has_labels(labels, wanted))

@@ -117,7 +117,7 @@ pub struct EventPage {
     #[serde(default)]
     #[schema(required = true)]
     pub earlier_parts: Vec<Excerpt>,
-    /// How many further events may fit the `peer`, but have lost theirs, since the openings of their connections have expired.
+    /// How many further events may fit the `peer`, but have no known peer: their connection's start has expired, or a traffic file gave no addresses for it.
     #[serde(default)]
     pub unknown_peers: Big,
     /// The instruction from which to search on.
@@ -150,6 +150,8 @@ pub struct ManyEventsSearch {
     pub last_channel: Option<u32>,
     /// The previous page's `next`.
     pub start: Option<String>,
+    /// Search up to so many recordings side by side, and give their pages as `following`. By default 1, and at most 512.
+    pub pages: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -158,7 +160,7 @@ pub struct ManyEventsPage {
     pub recording: Option<RecordingName>,
     pub events: Vec<Excerpt>,
     pub earlier_parts: Vec<Excerpt>,
-    /// How many further events may fit the `peer`, but have lost theirs, since the openings of their connections have expired.
+    /// How many further events may fit the `peer`, but have no known peer: their connection's start has expired, or a traffic file gave no addresses for it.
     #[serde(default)]
     pub unknown_peers: Big,
     /// Why the rest of this recording cannot be searched.
@@ -166,9 +168,13 @@ pub struct ManyEventsPage {
     /// What this recording lacks of the wanted time, up to when the search began.
     #[serde(flatten)]
     pub gaps: Gaps,
-    /// How many come after this one.
+    /// How many come after this one. Of distant ones, each claim is counted.
     pub recordings_left: u32,
     pub next: Option<String>,
+    /// With `pages`: the pages that follow this one. Go on from the `next` of the last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(no_recursion)]
+    pub following: Vec<ManyEventsPage>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]

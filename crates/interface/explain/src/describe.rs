@@ -2,12 +2,12 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use contrail_api::{Big, Place, Repeats, Step, StepKind};
+use contrail_api::{Big, Code, Cut, Place, Repeats, Step, StepKind};
 use contrail_engine::{AsJson, Inspection, InspectionError, Site};
-use contrail_machine::{Address, Instruction, Time};
+use contrail_machine::{Address, Instruction, Memory, Time};
 use contrail_query::Policy;
-use contrail_recording::{Error, Recording};
-use contrail_symbols::{REGISTER_NAMES, Symbols, assembly};
+use contrail_recording::{Error, Recording, Replay};
+use contrail_symbols::{REGISTER_NAMES, Symbols, assembly, script_stack};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,29 +20,49 @@ const MOST_FUNCTIONS_IN_A_LOOP: usize = 8;
 
 /// It runs no guest, but reads the guest's debug information, which is no more to be trusted.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DescribePath(pub(crate) Vec<Fold>);
+pub(crate) struct DescribePath {
+    pub(crate) folds: Vec<Fold>,
+    pub(crate) cuts: Vec<Move>,
+}
 
 impl Inspection for DescribePath {
     const NAME: &str = "describe a path";
-    type Finding = AsJson<Vec<Step>>;
+    type Finding = AsJson<(Vec<Step>, Vec<Cut>)>;
 
     fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
-        site.report(&AsJson(steps(site.recording, &self.0)?))
+        let symbols = of_path(site.recording, &self.folds, &self.cuts);
+        let steps = steps(site.recording, &self.folds, &symbols)?;
+        let cuts = self.cuts.iter().map(|step| cut(site.recording, step, &symbols)).collect();
+        site.report(&AsJson((steps, cuts)))
     }
 }
 
-fn steps(recording: &Recording, folds: &[Fold]) -> Result<Vec<Step>, Error> {
+fn cut(recording: &Recording, step: &Move, symbols: &Symbols<'_>) -> Cut {
+    let instruction = recording.program().instruction_at(step.pc).expect("it was executed");
+    let address = Address(step.value.wrapping_add(instruction.immediate));
+    let without_offset = |name: String| name.split('+').next().unwrap_or_default().to_owned();
+    Cut {
+        instruction: Big(step.instruction.0),
+        pc: step.pc.0,
+        code: symbols.code(step.pc),
+        function: symbols.function(step.pc),
+        is_store: instruction.op.store_width() > 0,
+        address: address.0,
+        table: symbols.global(address).map(without_offset),
+    }
+}
+
+fn steps(recording: &Recording, folds: &[Fold], symbols: &Symbols<'_>) -> Result<Vec<Step>, Error> {
     let program = recording.program();
     let moments: Vec<_> =
         folds.iter().flat_map(|fold| [fold.first.instruction, fold.last]).collect();
     let times = recording.times_at(&moments)?;
-    let symbols = of_path(recording, folds);
 
     let mut steps: Vec<Step> = Vec::new();
     for (index, (fold, &times)) in folds.iter().zip(times.as_chunks().0).enumerate() {
         let instruction = &program.instruction_at(fold.first.pc).expect("it was executed");
         let to = folds.get(index + 1).map(|next| next.first);
-        let mut step = step(fold, instruction, to, times, &symbols);
+        let mut step = step(fold, instruction, to, times, symbols);
         // A place is often named at only one of the two instructions that meet there.
         if let Some((left, found)) =
             steps.last_mut().and_then(|last| last.to.as_mut()).zip(step.from.as_mut())
@@ -52,7 +72,37 @@ fn steps(recording: &Recording, folds: &[Fold]) -> Result<Vec<Step>, Error> {
         }
         steps.push(step);
     }
+    if let Some(function) = symbols.script_stack_function() {
+        let mut replay = None;
+        for (step, fold) in steps.iter_mut().zip(folds) {
+            step.script = script_line(recording, &mut replay, function, fold)?;
+        }
+    }
     Ok(steps)
+}
+
+/// `replay` is that of the fold before, which goes on unless a checkpoint is nearer.
+fn script_line(
+    recording: &Recording,
+    replay: &mut Option<Replay>,
+    function: Address,
+    fold: &Fold,
+) -> Result<Option<Code>, Error> {
+    let moment = fold.first.instruction;
+    let is_near = |replay: &Replay| {
+        let between = replay.machine().cpu.instructions..=moment;
+        !recording.checkpoints().iter().any(|it| it > between.start() && between.contains(it))
+    };
+    let mut present = match replay.take() {
+        Some(earlier) if is_near(&earlier) => earlier,
+        Some(earlier) => recording.replay_from(moment, earlier.into_memory())?,
+        None => recording.replay_from(moment, Memory::new().map_err(Error::host)?)?,
+    };
+    present.run_plainly(moment, &mut ())?;
+    Ok(replay
+        .insert(present)
+        .try_function(function)
+        .and_then(|it| script_stack(&it).into_iter().next()))
 }
 
 fn step(
@@ -80,10 +130,11 @@ fn step(
         }
     };
     let single = Some(first.pc).filter(|_| kind != StepKind::Loop);
-    let mut code = symbols.code(first.pc);
+    let (mut code, mut inlined_into) = (symbols.code(first.pc), symbols.inlined_into(first.pc));
     if matches!(kind, StepKind::Input | StepKind::Output) {
         // The helper that was inlined to make the call says less than the function around it.
         code.function = symbols.function(first.pc).or(code.function);
+        inlined_into.clear();
     }
     Step {
         kind,
@@ -93,6 +144,8 @@ fn step(
         assembly: assembly(instruction, first.pc),
         code,
         caller: first.caller.map(|pc| symbols.code(pc)),
+        inlined_into,
+        script: None,
         from: (kind != StepKind::Input).then(|| place(first, Some(first.pc), Some(first.pc))),
         to: next.map(|next| place(next, single.map(after), single)),
         repeats: (kind == StepKind::Loop).then(|| Repeats {
@@ -109,7 +162,7 @@ fn kind(fold: &Fold, instruction: &Instruction) -> StepKind {
         _ if !fold.body.is_empty() => StepKind::Loop,
         Role::Input => StepKind::Input,
         Role::Output => StepKind::Output,
-        Role::Address => StepKind::Address,
+        Role::LookUp | Role::Address => StepKind::Address,
         Role::Data if instruction.op.load_width() > 0 => StepKind::Load,
         Role::Data if instruction.op.store_width() > 0 => StepKind::Store,
         Role::Data => {

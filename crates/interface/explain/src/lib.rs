@@ -159,16 +159,14 @@ impl Explainer {
 
         let legs = rests::leave_out(legs, &inquiry).await?;
         let instructions_traced = Big(subject.instructions_of(&legs));
-        let Some(path) = inquiry.trace(legs, self.moves_max).await? else {
+        let Some(mut path) = inquiry.trace(legs, self.moves_max).await? else {
             return Ok(Explanation { instructions_traced, ..no_flow });
         };
-        let mut described = inquiry.inspect(&[DescribePath(path.into_folds())]).await?;
-        Ok(Explanation {
-            flows: true,
-            steps: inquiry.next_of(&mut described).await?.0,
-            instructions_traced,
-            ..no_flow
-        })
+        let cuts = std::mem::take(&mut path.cuts);
+        let mut described =
+            inquiry.inspect(&[DescribePath { folds: path.into_folds(), cuts }]).await?;
+        let (steps, cuts) = inquiry.next_of(&mut described).await?.0;
+        Ok(Explanation { flows: true, steps, cuts, instructions_traced, ..no_flow })
     }
 }
 

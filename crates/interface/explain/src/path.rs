@@ -25,6 +25,9 @@ pub(crate) struct Move {
 pub(crate) enum Role {
     Input,
     Data,
+    /// Part of the address of a look-up.
+    LookUp,
+    /// Part of the address of any other load or store. Only `index` follows that.
     Address,
     Output,
 }
@@ -32,6 +35,8 @@ pub(crate) enum Role {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Path {
     folds: Vec<Fold>,
+    /// The first moves with [`Role::Address`], each at another instruction. No folding hides them.
+    pub(crate) cuts: Vec<Move>,
     /// Where it leaves the value, unless that has gone out.
     pub(crate) end: Option<Location>,
 }
@@ -59,6 +64,7 @@ struct Rule {
 }
 
 const MOST_STEPS: usize = 200;
+const MOST_CUTS: usize = 8;
 const STEPS_BETWEEN_FOLDINGS: usize = 8192;
 /// A path lies in the node's own process, and a guest can have millions of sites in each leg.
 const MOST_SITES: usize = 100_000;
@@ -73,6 +79,7 @@ const HARSH_RULES: [Rule; 3] = [
 impl Path {
     pub(crate) fn extend(&mut self, moves: impl IntoIterator<Item = Move>) {
         for first in moves {
+            self.note_cut(first);
             let (last, body) = (first.instruction, FxHashMap::default());
             self.push(Fold { first, last, body, unlisted: 0 });
         }
@@ -80,6 +87,7 @@ impl Path {
 
     pub(crate) fn append(&mut self, later: Path) {
         self.end = later.end;
+        later.cuts.into_iter().for_each(|cut| self.note_cut(cut));
         later.folds.into_iter().for_each(|fold| self.push(fold));
         if self.sites_held() > 2 * MOST_SITES {
             self.shorten();
@@ -94,6 +102,15 @@ impl Path {
     pub(crate) fn into_folds(mut self) -> Vec<Fold> {
         self.shorten();
         self.folds
+    }
+
+    fn note_cut(&mut self, step: Move) {
+        if step.role == Role::Address
+            && self.cuts.len() < MOST_CUTS
+            && self.cuts.iter().all(|cut| cut.pc != step.pc)
+        {
+            self.cuts.push(step);
+        }
     }
 
     fn push(&mut self, fold: Fold) {
@@ -163,7 +180,7 @@ impl Fold {
     /// The calls at the ends of a path have none, and so are never part of a loop.
     fn sites(&self) -> impl Iterator<Item = (Site, u64)> {
         let Move { pc, caller, role, .. } = self.first;
-        let is_single = self.body.is_empty() && matches!(role, Role::Data | Role::Address);
+        let is_single = self.body.is_empty() && !matches!(role, Role::Input | Role::Output);
         let body = self.body.iter().map(|(&site, &count)| (site, count));
         body.chain(is_single.then_some(((pc, caller), 1)))
     }

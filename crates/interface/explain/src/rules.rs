@@ -15,9 +15,15 @@ const ALL_OF_FIRST: Operands = 0x00F;
 const ALL_OF_BOTH: Operands = 0x0FF;
 
 /// The policy whose rule `table` applies to one access: `index` for a look-up, and otherwise `data`.
-pub(crate) fn policy_at(policy: Policy, op: Op, address: Address, program: &Program) -> Policy {
+pub(crate) fn policy_at(
+    policy: Policy,
+    instruction: &Instruction,
+    address: Address,
+    program: &Program,
+) -> Policy {
+    let is_load = instruction.op.load_width() > 0;
     match policy {
-        Policy::Table if op.load_width() > 0 && program.is_read_only(address) => Policy::Index,
+        Policy::Table if is_load && program.is_look_up(instruction, address) => Policy::Index,
         Policy::Table => Policy::Data,
         other => other,
     }

@@ -255,7 +255,7 @@ impl Tracer {
             tags[index as usize] = self.shadow.get(operand(index));
             tagged |= u16::from(tags[index as usize] != CLEAN) << index;
         }
-        let policy = policy_at(self.policy, op, address, &self.program);
+        let policy = policy_at(self.policy, instruction, address, &self.program);
         // Lanes that have the same operands share one move.
         let (mut last_choices, mut tag) = (0, CLEAN);
         for lane in 0..if stored == 0 { 4 } else { stored } {
@@ -263,7 +263,11 @@ impl Tracer {
             if std::mem::replace(&mut last_choices, choices) != choices {
                 tag = self.choose(choices, &tags).map_or(CLEAN, |index| {
                     let is_address = index < 4 && stored + op.load_width() > 0;
-                    let role = if is_address { Role::Address } else { Role::Data };
+                    let role = if is_address {
+                        self.role_of_address(instruction, address)
+                    } else {
+                        Role::Data
+                    };
                     self.extend(
                         tags[index as usize],
                         operand(index),
@@ -276,6 +280,13 @@ impl Tracer {
             let result =
                 if stored == 0 { Location::lane(rd, lane) } else { Location(address.0 + lane) };
             self.shadow.set(result, tag);
+        }
+    }
+
+    fn role_of_address(&self, instruction: &Instruction, address: Address) -> Role {
+        match policy_at(Policy::Table, instruction, address, &self.program) {
+            Policy::Index => Role::LookUp,
+            _ => Role::Address,
         }
     }
 

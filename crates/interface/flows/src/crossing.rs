@@ -139,7 +139,12 @@ impl<'a, S: Site> Crossings<'a, S> {
             batch.get(BATCH_EVENTS - 1).map(|last| identities(&last.event, Grain::Byte).last);
         *runs = without(runs, &[Range { first: 0, last: done.unwrap_or(u64::MAX) }]);
 
-        let unpaired = Vec::from_iter(unpaired.into_values());
+        let (unpaired, beyond): (Vec<_>, Vec<_>) =
+            unpaired.into_values().partition(|end| self.scope.covers(end.opened()));
+        for End { connection, .. } in beyond {
+            self.pairings
+                .insert((service, connection.channel), (connection, Err(Fate::NotFollowed)));
+        }
         let pairings = pair(self.site, self.scope, &mut self.judge.addresses, &unpaired)?;
         for (&end, pairing) in unpaired.iter().zip(pairings) {
             self.pairings.insert((service, end.connection.channel), (end.connection, pairing));

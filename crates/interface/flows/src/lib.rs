@@ -41,8 +41,8 @@ pub use summary::{Chosen, SiftedPart, Totals};
 pub const SKEW_NANOSECONDS: u64 = 10_000_000_000;
 /// What a flow's runs may take in memory. It is enough for about a million.
 pub const FLOW_BYTES_MAX: u64 = 48 << 20;
-/// A saved query lists them all.
-const SERVICES_MAX: usize = 1000;
+/// A saved query lists them all. Of more, a flow takes those that are nearest in time.
+pub const SERVICES_MAX: usize = 1000;
 
 /// Where a flow may go.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +62,10 @@ pub struct Scope {
     /// The peers that are declared to be no recorded services.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     outside: Vec<Peers>,
+    /// Set if runs were left out for their number. Those were all over by this time if sources are asked for,
+    /// and otherwise began at it or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    horizon: Option<u64>,
 }
 
 /// Where recordings come from, and who answers queries.
@@ -99,7 +103,7 @@ pub enum Error {
     #[error("{0}")]
     BadQuestion(&'static str),
     #[error(
-        "over {SERVICES_MAX} recordings may take part; choose among them by name, label or time"
+        "over {SERVICES_MAX} recordings may take part at once; choose among them by name, label or time"
     )]
     TooManyServices,
     #[error("the flow has over a million runs of bytes; ask about fewer bytes, or a shorter time")]
@@ -134,6 +138,7 @@ impl Scope {
             newcomers: Vec::new(),
             inputs_asked: None,
             outside: Vec::new(),
+            horizon: None,
         };
         if direction == Direction::Sources {
             // All that led to a sink is earlier than that.
@@ -149,8 +154,38 @@ impl Scope {
         scope.services.extend(others.into_iter().filter(may_take_part));
         scope.services.sort_by_key(|service| (service.times, service.recording.0));
         scope.services.dedup_by_key(|service| service.recording);
+        scope.keep_nearest();
         scope.services.insert(0, start);
-        if scope.services.len() > SERVICES_MAX { Err(Error::TooManyServices) } else { Ok(scope) }
+        let nearest =
+            if direction == Direction::Sinks { start.times.first } else { start.times.last };
+        if scope.covers(nearest) { Ok(scope) } else { Err(Error::TooManyServices) }
+    }
+
+    /// Leaves room for the question's own service.
+    fn keep_nearest(&mut self) {
+        let is_forward = self.direction == Direction::Sinks;
+        // It grows with the distance, and is its own inverse.
+        let distance = |time: u64| if is_forward { time } else { !time };
+        let nearest_time = |service: &Service| {
+            let ends = service.possible_times().flat_map(|times| [times.first, times.last]);
+            ends.map(distance).min().expect("a service has its times")
+        };
+        let mut distances = Vec::from_iter(self.services.iter().map(nearest_time));
+        distances.sort_unstable();
+        if let Some(&too_far) = distances.get(SERVICES_MAX - 1) {
+            self.services.retain(|service| nearest_time(service) < too_far);
+            self.horizon = Some(distance(too_far));
+        }
+    }
+
+    /// Whether no run has been left out that bears on the pairing of a connection which was opened at this time.
+    fn covers(&self, opened: u64) -> bool {
+        // The other end is within the skew, and its rivals are within as much again.
+        let near = with_skew(with_skew(Range::only(opened)));
+        self.horizon.is_none_or(|horizon| match self.direction {
+            Direction::Sinks => near.last < horizon,
+            Direction::Sources => near.first > horizon,
+        })
     }
 
     /// Adds the times of the runs that have no recording yet.
@@ -188,6 +223,8 @@ impl Scope {
     pub fn first_query(&self, mut query: Query) -> Result<Query, Error> {
         if query.grain != Grain::Byte {
             return Err(Error::BadQuestion("a flow is followed at the grain of bytes"));
+        } else if query.ends {
+            return Err(Error::BadQuestion("a flow needs rows, and cannot ask for `ends`"));
         }
         let far = match (self.direction, &query.observed) {
             (Direction::Sources, _) => &mut query.sources,
@@ -197,7 +234,9 @@ impl Scope {
             }
         };
         if *far != Selector::everything() {
-            return Err(Error::BadQuestion("a flow cannot select on the side that it asks for"));
+            return Err(Error::BadQuestion(
+                "a query across services cannot filter the side that it searches: leave out `sources` when looking for sources, or `sinks` when looking for sinks",
+            ));
         }
         far.terms = vec![self.far_term()];
         Ok(query)
@@ -213,15 +252,6 @@ impl Scope {
 
     pub fn service(&self, recording: RecordingId) -> Option<&Service> {
         self.services.iter().find(|service| service.recording == recording)
-    }
-
-    /// The recordings besides the question's whose runs can grow, and which can therefore expire as lengths.
-    pub fn growing_lengths(&self) -> impl Iterator<Item = RecordingId> {
-        self.services
-            .iter()
-            .skip(self.inputs_asked.is_none().into())
-            .filter(|it| it.can_grow)
-            .map(|it| it.recording)
     }
 
     /// Bytes beyond the wanted time lead to no wanted end. But those short of it may.

@@ -21,7 +21,7 @@ use crate::beginnings::Beginnings;
 use crate::side_by_side::side_by_side;
 use crate::{SKEW_NANOSECONDS, Scope, Site, with_skew};
 
-const SEARCHES_AT_ONCE: usize = 8;
+pub(crate) const SEARCHES_AT_ONCE: usize = 8;
 /// For one batch of connections. A forged recording could have millions that fit.
 const FOUND_MAX: usize = 1 << 17;
 /// A connection that meets more is ambiguous, whatever their bytes.
@@ -58,7 +58,9 @@ pub(crate) fn pair<S: Site>(
 ) -> Result<Vec<Pairing>, S::Error> {
     let (mut pairings, mut left, mut services) =
         (pair_by_time(site, scope, ends)?, Vec::new(), BTreeSet::new());
-    for (place, end) in ends.iter().enumerate().filter(|&(place, _)| pairings[place].is_err()) {
+    let unpaired = || ends.iter().enumerate().filter(|&(place, _)| pairings[place].is_err());
+    addresses.prepare(unpaired().flat_map(|(_, end)| end.contemporaries(scope)).collect())?;
+    for (place, end) in unpaired() {
         for other in end.contemporaries(scope) {
             if addresses.usual(other)?.may_include(end.connection.peer.ip()) {
                 services.extend([end.service, other]);

@@ -82,7 +82,11 @@ impl Service {
     }
 
     pub(crate) fn may_have_run_in(&self, times: Range) -> bool {
-        [Some(self.times), self.unsaved, self.expired].iter().flatten().any(|it| it.overlaps(times))
+        self.possible_times().any(|it| it.overlaps(times))
+    }
+
+    pub(crate) fn possible_times(&self) -> impl Iterator<Item = Range> {
+        [Some(self.times), self.unsaved, self.expired].into_iter().flatten()
     }
 }
 

@@ -202,7 +202,7 @@ fn tell(leg: &FlowLeg, side: Side) -> String {
         }
         Fate::Unrecorded => leaves("the other end is outside what is recorded"),
         Fate::Unpaired => stops(
-            "no recording that was looked at has the other end. If that is no recorded service, declare it with the option `outside`".into(),
+            "no recording that was looked at has the other end. If that is not a recorded service, declare it with the option `outside`".into(),
         ),
         // Only flows that earlier releases stored have such a leg.
         Fate::Ambiguous if leg.into_name.is_some() => stops(format!(
@@ -215,7 +215,7 @@ fn tell(leg: &FlowLeg, side: Side) -> String {
         }
         Fate::Missing => leaves("the other end's recording does not have these bytes"),
         Fate::NotFollowed => {
-            "that were NOT FOLLOWED, since the flow had crossed too many times".into()
+            "that were NOT FOLLOWED, since the flow had crossed too many times, or spans too many runs".into()
         }
     };
     let amount =

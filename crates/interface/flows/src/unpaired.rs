@@ -72,6 +72,11 @@ impl<'a, S: Site> Judge<'a, S> {
                 }
             }
         }
+        if let Some(horizon) = scope.horizon
+            && self.has_stalled_since(horizon, end)?
+        {
+            verdicts.push((Fate::NotFollowed, None));
+        }
         // A run that has saved nothing has shown no address, so it may have any.
         if scope.newcomers.iter().any(|times| times.contains(opened)) {
             verdicts.push((Fate::Unsaved, None));
@@ -101,11 +106,18 @@ impl<'a, S: Site> Judge<'a, S> {
 
     /// Whether a run that was over when the connection was accepted may have dialled it before that.
     fn may_have_left_in_backlog(&mut self, ended: usize, end: End) -> Result<bool, S::Error> {
-        let over_by = self.scope.services[ended].unsaved.map(|times| times.last);
-        let Some(over_by) = over_by.filter(|&time| !end.connection.dialled && time < end.opened())
-        else {
+        let Some(Range { last: over_by, .. }) = self.scope.services[ended].unsaved else {
             return Ok(false);
         };
+        Ok(self.has_stalled_since(over_by, end)?
+            && self.addresses.usual(ended)?.may_include(end.connection.peer.ip()))
+    }
+
+    /// Whether the connection may have been waiting to be accepted since its client was `over_by`.
+    fn has_stalled_since(&self, over_by: u64, end: End) -> Result<bool, S::Error> {
+        if end.connection.dialled || over_by >= end.opened() {
+            return Ok(false);
+        }
         let first = if is_on_one_host(end.connection) {
             over_by
         } else {
@@ -115,7 +127,7 @@ impl<'a, S: Site> Judge<'a, S> {
         let time = Range { first, last: end.opened().saturating_sub(ACCEPTING_NANOSECONDS_MAX) };
         let has_looked_since = first <= self.scope.services[end.service].times.first
             || self.scope.open(self.site, end.service)?.notices(time).next().transpose()?.is_some();
-        Ok(!has_looked_since && self.addresses.usual(ended)?.may_include(end.connection.peer.ip()))
+        Ok(!has_looked_since)
     }
 
     fn has_addresses(&mut self, service: usize) -> Result<bool, S::Error> {

@@ -809,3 +809,34 @@ fn a_flow_has_the_same_bytes_on_later_lengths_of_its_runs() {
         }
     }
 }
+
+#[test]
+fn of_too_many_runs_a_flow_takes_the_nearest_and_says_where_that_ends_it() {
+    let mut system = System::with_services(2);
+    let early = pass_on(&mut system, 5000, b"early");
+    system.wait(1000);
+    let late = pass_on(&mut system, 5001, b"late");
+    let site = Recorded::new(system.guests());
+    let ends = |service: usize| site.0[service].1.manifest().times().unwrap();
+    // They are never opened, since no connection that is followed is of their time.
+    let crowd = |time: u64| {
+        let run = |number: u16| {
+            let mut id = [0; 32];
+            id[..2].copy_from_slice(&number.to_le_bytes());
+            Service::new(RecordingId(id), Range::only(time + u64::from(number)))
+        };
+        let back = Service::new(site.0[1].1.id(), Range { first: ends(1).0.0, last: ends(1).1.0 });
+        Vec::from_iter((0..2 * contrail_flows::SERVICES_MAX as u16).map(run).chain([back]))
+    };
+    let others = crowd(ends(0).1.0 - 500_000_000_000);
+    assert_eq!(site.fates_beside(&others[2000..], late), site.fates_of_sinks(late));
+    let dialled = |socket| {
+        let fates = site.fates_beside(&others, socket);
+        Vec::from_iter(fates.into_iter().filter(|&(service, ..)| service == 0))
+    };
+    assert_eq!(dialled(early), [(0, Fate::Crossed, 5)]);
+    assert_eq!(dialled(late), [(0, Fate::NotFollowed, 4)]);
+
+    let (front, at_once) = (Service::new(site.0[0].1.id(), Range::ALL), crowd(0));
+    assert!(Scope::new(Direction::Sinks, Policy::Data, Range::ALL, front, at_once).is_err());
+}

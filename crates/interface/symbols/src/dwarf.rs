@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use contrail_api::Code;
 use gimli::{AttributeValue, CfaRule, DwAt, Expression, Operation, constants as dw};
 
 use super::{
@@ -36,6 +37,8 @@ struct Scope<'a> {
 struct Stop;
 
 const DEEPEST_SCOPE: usize = 256;
+/// Of the calls by which one instruction was inlined, only so many of the outermost are kept.
+const MOST_INLINED_CALLS: usize = 24;
 const MOST_STATICS: usize = 1 << 16;
 /// A line program may define files as it goes.
 const MOST_FILES_IN_A_UNIT: usize = 1 << 16;
@@ -70,14 +73,7 @@ impl<'a> Walk<'_, 'a> {
             };
             for (_, site) in self.sites.range_mut(last.address()..row.address().max(last.address()))
             {
-                let file = last.file(header).and_then(|file| {
-                    let text = |name| Some(printable(unit.attr_string(name).ok()?.slice()));
-                    let (folder, name) =
-                        (file.directory(header).and_then(text), text(file.path_name())?);
-                    let path = std::path::Path::new(&folder.unwrap_or_default()).join(name);
-                    Some(path.strip_prefix(".").unwrap_or(&path).display().to_string())
-                });
-                site.code.file = file;
+                site.code.file = last.file(header).and_then(|file| path_of(unit, header, file));
                 site.code.line = last.line().and_then(|line| line.get().try_into().ok());
             }
         }
@@ -99,11 +95,7 @@ impl<'a> Walk<'_, 'a> {
                 {
                     let entry = unit.entry(entry);
                     let mut covered = self.covered_by(&entry)?;
-                    if let Some(name) = covered.first().and_then(|_| entry.name()) {
-                        for &pc in &covered {
-                            self.site(pc).code.function = Some(name.clone());
-                        }
-                    }
+                    self.note_function(&entry, &covered);
                     covered.retain(|pc| self.sites[pc].wants_variables);
                     scopes.push(Scope { entry, covered });
                 }
@@ -118,6 +110,25 @@ impl<'a> Walk<'_, 'a> {
             }
         }
         Ok(())
+    }
+
+    fn note_function(&mut self, entry: &Entry<'a>, covered: &[u64]) {
+        let Some(name) = covered.first().and_then(|_| entry.name()) else { return };
+        let unit = entry.unit.raw();
+        let file = unit.line_program.as_ref().and_then(|program| {
+            let file = program.header().file(entry.number(dw::DW_AT_call_file)?)?;
+            path_of(unit, program.header(), file)
+        });
+        let line = entry.number(dw::DW_AT_call_line).and_then(|line| line.try_into().ok());
+        for &pc in covered {
+            let site = self.site(pc);
+            let function = site.code.function.replace(name.clone());
+            if entry.tag() != dw::DW_TAG_inlined_subroutine {
+                site.inlined_into.clear();
+            } else if site.inlined_into.len() < MOST_INLINED_CALLS {
+                site.inlined_into.push(Code { function, file: file.clone(), line, text: None });
+            }
+        }
     }
 
     /// A function's range may be too long, as when the linker has shortened hand-written code. So of
@@ -243,6 +254,17 @@ impl From<gimli::Error> for Stop {
     fn from(_: gimli::Error) -> Stop {
         Stop
     }
+}
+
+fn path_of<'a>(
+    unit: gimli::UnitRef<'_, Reader<'a>>,
+    header: &gimli::LineProgramHeader<Reader<'a>>,
+    file: &gimli::FileEntry<Reader<'a>>,
+) -> Option<String> {
+    let text = |name| Some(printable(unit.attr_string(name).ok()?.slice()));
+    let (folder, name) = (file.directory(header).and_then(text), text(file.path_name())?);
+    let path = std::path::Path::new(&folder.unwrap_or_default()).join(name);
+    Some(path.strip_prefix(".").unwrap_or(&path).display().to_string())
 }
 
 fn addresses(range: gimli::Range) -> Range<u64> {

@@ -9,6 +9,7 @@ mod entries;
 mod frames;
 mod globals;
 mod meter;
+mod script;
 mod sections;
 mod sources;
 mod stack;
@@ -29,6 +30,7 @@ use crate::sections::Sections;
 pub use crate::{
     assembly::{REGISTER_NAMES, assembly},
     globals::{Global, GlobalError},
+    script::script_stack,
     stack::call_stack,
     types::Bits,
 };
@@ -67,6 +69,8 @@ struct Site {
     /// The latest start of a function that claims it.
     function_start: u64,
     code: Code,
+    /// The calls by which its function was inlined, from the outermost in.
+    inlined_into: Vec<Code>,
     registers: BTreeMap<u16, String>,
     accessed: Option<String>,
 }
@@ -108,7 +112,10 @@ impl<'a> Symbols<'a> {
     fn of_sites(elf: &'a [u8], mut sites: Sites) -> Symbols<'a> {
         let sections = Sections::of(elf);
         let statics = dwarf::read(&sections, &mut sites);
-        sources::add_text(&sections, sites.values_mut().map(|site| &mut site.code));
+        let codes = sites
+            .values_mut()
+            .flat_map(|site| site.inlined_into.iter_mut().chain([&mut site.code]));
+        sources::add_text(&sections, codes);
         let (table, names) = sections.symbols();
         let [functions, globals] = [STT_FUNC, STT_OBJECT].map(|kind| {
             let all = table.iter().filter(|one| one.st_type() == kind).map(Symbol::from);
@@ -125,6 +132,11 @@ impl<'a> Symbols<'a> {
     pub fn code(&self, pc: Address) -> Code {
         let code = self.site(pc).map(|site| site.code.clone()).unwrap_or_default();
         Code { function: code.function.or_else(|| self.function(pc)), ..code }
+    }
+
+    /// The calls by which the instruction's function was inlined, from the innermost out.
+    pub fn inlined_into(&self, pc: Address) -> Vec<Code> {
+        self.site(pc).iter().flat_map(|site| site.inlined_into.iter().rev()).cloned().collect()
     }
 
     /// By the table of symbols alone, which knows nothing of inlining.

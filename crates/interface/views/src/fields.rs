@@ -8,6 +8,7 @@ mod asked;
 mod framed;
 mod http;
 mod lines;
+mod scanner;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -15,18 +16,22 @@ mod unframed;
 mod values;
 
 use std::collections::{HashMap, hash_map::Entry};
+use std::rc::Rc;
 use std::time::Instant;
 
-use contrail_machine::{Channel, Event, InstructionCount};
-use contrail_query::{Range, Selector, Term};
-use contrail_recording::{ARGUMENTS_CHANNEL, Error, Expression, Legend, Recording, Side};
+use contrail_machine::{Channel, Event, EventNumber, InstructionCount};
+use contrail_query::{Grain, Range, RunSet};
+use contrail_recording::{
+    ARGUMENTS_CHANNEL, ENVIRONMENT_CHANNEL, Error, Expression, Legend, Outline, Recording, Side,
+};
 
 use self::asked::Asked;
 pub use self::framed::Framing;
 use self::stream::Division;
 use self::unframed::Carried;
+pub(crate) use self::values::Customers;
 use self::values::Values;
-pub use self::values::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES};
+pub use self::values::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, UNKNOWN_VALUE};
 use crate::peers::is_on_a_connection;
 use crate::sieve::Tally;
 use crate::{EVENTS_PER_CLOCK_READING, Marked, Sifting, VIEW_BYTES_MAX};
@@ -38,14 +43,17 @@ pub(crate) struct Fields {
     carried: Carried,
 }
 
+/// The offset at which each part of an event begins, and whose that part is.
+pub(crate) type Parts = Vec<(u64, Rc<Customers>)>;
+
 /// What both ways of finding the values start from.
 struct Question<'a> {
     recording: &'a Recording,
     side: Side,
     expression: &'a Expression,
     channels: HashMap<Channel, ChannelKind>,
-    /// All events of those channels, and perhaps of others.
-    selector: Selector,
+    /// For the inputs and the outputs, the numbers of the events in the blocks that may have any of those channels'.
+    blocks: [Vec<Range>; 2],
     deadline: Option<Instant>,
 }
 
@@ -58,6 +66,8 @@ struct ChannelKind {
     lacks_start: bool,
     /// When the channel had its last event whose values are wanted.
     last_asked: InstructionCount,
+    /// Its events at these times are read.
+    times: Range,
 }
 
 impl Fields {
@@ -71,29 +81,63 @@ impl Fields {
         expression: &Expression,
         sifting: &Sifting,
     ) -> Result<Option<Fields>, Error> {
+        let asked = Asked::new(sifting.within.clone());
+        Fields::assign((recording, side), events, marks, expression, sifting, asked)
+    }
+
+    /// Divides each of the `events`, which are in order, by the values of its bytes. The sifting has no deadline.
+    pub(crate) fn divide(
+        recording: &Recording,
+        side: Side,
+        events: &[Event],
+        expression: &Expression,
+        sifting: &Sifting,
+    ) -> Result<HashMap<EventNumber, Parts>, Error> {
+        let whole = |event: Event| Marked {
+            event,
+            offsets: vec![Range { first: 0, last: u64::from(event.len) - 1 }],
+        };
+        let (all, asked) = (events.iter().copied().map(Ok), Asked::keeping_parts());
+        let fields = Fields::assign((recording, side), all, whole, expression, sifting, asked)?;
+        let mut fields = fields.expect("there is no deadline");
+        events.iter().for_each(|event| _ = fields.count(event));
+        let mut known = HashMap::new();
+        let mut named = |(offset, it)| {
+            (
+                offset,
+                known.entry(it).or_insert_with(|| Rc::new(fields.values.customers(it))).clone(),
+            )
+        };
+        let all = fields.asked.parts.unwrap_or_default().into_iter();
+        Ok(all
+            .map(|(number, parts)| (number, parts.into_iter().map(&mut named).collect()))
+            .collect())
+    }
+
+    fn assign(
+        (recording, side): (&Recording, Side),
+        events: impl Iterator<Item = Result<Event, Error>>,
+        marks: impl Fn(Event) -> Marked,
+        expression: &Expression,
+        sifting: &Sifting,
+        mut asked: Asked,
+    ) -> Result<Option<Fields>, Error> {
         let mut values = Values::new(sifting.event_bytes_max.unwrap_or(0).max(VIEW_BYTES_MAX));
-        let (mut legend, mut channels, mut asked) =
-            (Legend::new(recording), HashMap::new(), Asked::new(sifting.within.clone()));
-        let mut time = Range { first: u64::MAX, last: u64::MAX };
+        let (mut legend, mut channels) = (Legend::new(recording), HashMap::new());
         for event in events {
-            let event @ Event { number, instruction, channel, .. } = event?;
-            match channels.entry(channel) {
+            let event @ Event { number, instruction, channel, time, .. } = event?;
+            let kind = match channels.entry(channel) {
                 Entry::Vacant(slot) => {
-                    let (kind, start) = ChannelKind::of(recording, &mut legend, side, &event)?;
-                    time.first = time.first.min(start);
-                    slot.insert(kind);
+                    slot.insert(ChannelKind::of(recording, &mut legend, side, &event)?)
                 }
-                Entry::Occupied(known) => known.into_mut().last_asked = instruction,
-            }
+                Entry::Occupied(known) => known.into_mut(),
+            };
+            kind.last_asked = instruction;
+            kind.times.last = time.0.saturating_add(sifting.field_reach.unwrap_or(u64::MAX));
             asked.add(number, &mut values)?;
         }
-        let numbers = || channels.keys().map(|channel| u64::from(channel.0));
-        let term =
-            |(first, last)| Term { time, channels: Range { first, last }, ..Term::EVERYTHING };
-        let selector =
-            Selector { terms: Vec::from_iter(numbers().min().zip(numbers().max()).map(term)) };
-        let deadline = sifting.deadline;
-        let question = Question { recording, side, expression, channels, selector, deadline };
+        let (blocks, deadline) = (blocks_of(recording, &channels), sifting.deadline);
+        let question = Question { recording, side, expression, channels, blocks, deadline };
 
         if let Some(framing) = &sifting.framing {
             framed::assign(&question, framing, &mut asked, marks, &mut values)?;
@@ -123,7 +167,14 @@ impl Question<'_> {
 
     /// The selected inputs and outputs in the order of the run, until the deadline. An error comes first.
     fn events(&self) -> impl Iterator<Item = Result<(Side, Event), Error>> {
-        let events = |side| (side, self.recording.events(side, &self.selector).peekable());
+        let is_read = |event: &Event| {
+            self.channels.get(&event.channel).is_some_and(|kind| kind.times.contains(event.time.0))
+        };
+        let events = move |side| {
+            let blocks = &self.blocks[usize::from(side == Side::Outputs)];
+            let all = self.recording.events_among(side, Grain::Event, blocks);
+            (side, all.filter(move |event| event.as_ref().map_or(true, is_read)).peekable())
+        };
         let mut sides = [Side::Inputs, Side::Outputs].map(events);
         let in_time =
             |count: &u64| !count.is_multiple_of(EVENTS_PER_CLOCK_READING) || !self.is_late();
@@ -138,33 +189,51 @@ impl Question<'_> {
     }
 }
 
+fn blocks_of(recording: &Recording, channels: &HashMap<Channel, ChannelKind>) -> [Vec<Range>; 2] {
+    let (mut numbers, mut times) = (RunSet::default(), RunSet::default());
+    for (channel, kind) in channels {
+        numbers.add(&[Range::only(channel.0.into())]);
+        times.add(&[kind.times]);
+    }
+    let (numbers, times) = (numbers.into_runs(), times.into_runs());
+    let may_have_any = |block: &Outline| {
+        block.times.clip(&times).next().is_some()
+            && block.channels.iter().flatten().any(|own| own.clip(&numbers).next().is_some())
+    };
+    [Side::Inputs, Side::Outputs].map(|side| {
+        recording.outlines(side).filter(may_have_any).map(|block| block.numbers).collect()
+    })
+}
+
 impl ChannelKind {
-    /// Also a time before which the event's channel had no events.
     fn of(
         recording: &Recording,
         legend: &mut Legend,
         side: Side,
         event: &Event,
-    ) -> Result<(ChannelKind, u64), Error> {
+    ) -> Result<ChannelKind, Error> {
         let last_asked = event.instruction;
-        if let Some(connection) = legend.connection(side, event)? {
-            let requests = Some(if connection.dialled { Side::Outputs } else { Side::Inputs });
+        if let Some(opening) = legend.opening(side, event)? {
+            let requests = Some(if opening.dialled { Side::Outputs } else { Side::Inputs });
             let kind = ChannelKind {
                 division: Division::Stream,
                 requests,
                 lacks_start: false,
                 last_asked,
+                times: Range { first: opening.event.time.0, ..Range::ALL },
             };
-            return Ok((kind, connection.opening.time.0));
+            return Ok(kind);
         }
         let (division, requests) = if is_on_a_connection(legend, event)? {
             (Division::Stream, None)
         } else if event.channel < ARGUMENTS_CHANNEL && legend.speaks_protocol()? {
             (Division::Lines, Some(Side::Inputs))
-        } else {
+        } else if [ARGUMENTS_CHANNEL, ENVIRONMENT_CHANNEL].contains(&event.channel) {
             (Division::Messages, Some(Side::Inputs))
+        } else {
+            (Division::MessagesOrPieces, Some(Side::Inputs))
         };
         let lacks_start = recording.start().inputs + recording.start().outputs > 0;
-        Ok((ChannelKind { division, requests, lacks_start, last_asked }, 0))
+        Ok(ChannelKind { division, requests, lacks_start, last_asked, times: Range::ALL })
     }
 }

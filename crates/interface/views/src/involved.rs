@@ -33,6 +33,8 @@ pub struct Sifting {
     pub field: Option<Expression>,
     /// Without it, an event gets every value of the field that it could have.
     pub framing: Option<Framing>,
+    /// If given, a channel's values are taken only up to so many nanoseconds after its last event that is asked about.
+    pub field_reach: Option<u64>,
     /// Only the events of the group that has this name match.
     pub within: Option<String>,
     /// The list begins after this event.
@@ -40,6 +42,8 @@ pub struct Sifting {
     /// For the events, and unless `lists_every_group`, for the groups.
     pub limit: usize,
     pub lists_every_group: bool,
+    /// Inputs from Python's sources and bytecode are then only counted, and do not match.
+    pub folds_program_files: bool,
     /// Events that have not been looked at by then are left out.
     pub deadline: Option<Instant>,
     /// So are all from the first that is longer than this, if they are searched or grouped by word.
@@ -61,6 +65,8 @@ pub struct Involved {
     pub skipped: u64,
     /// How many are left out of `matching` only because their peers are not known.
     pub unknown_peers: u64,
+    /// How many are left out of it as [program files](Sifting::folds_program_files).
+    pub program_files: u64,
     /// The first batch of the matching events that are not skipped, or a later one after [`Involved::list_more`].
     pub listed: Vec<Marked>,
     /// The largest first. With a field, an event may be counted in several.
@@ -83,7 +89,7 @@ struct Rest {
 }
 
 /// An event, and the ascending offsets of its bytes that take part.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Marked {
     pub event: Event,
     pub offsets: Vec<Range>,
@@ -157,6 +163,7 @@ impl Ends {
         obstacle: Option<Obstacle>,
     ) -> Result<AnswerEvents, Error> {
         let siftings = [Side::Inputs, Side::Outputs].map(|one| (one == side).then_some(sifting));
+        let is_cut = self.is_cut();
         let [inputs, outputs] = self.finish(recording, query, siftings)?;
         let involved = if side == Side::Inputs { inputs } else { outputs };
         Ok(AnswerEvents {
@@ -174,7 +181,7 @@ impl Ends {
             unknown_peers: Big(involved.unknown_peers),
             listed: involved.excerpts(recording, side, sifting)?,
             groups: involved.groups,
-            cut_short: involved.cut_short || stop != Stop::End,
+            cut_short: involved.cut_short || is_cut || stop != Stop::End,
         })
     }
 }
@@ -214,6 +221,7 @@ impl Involved {
         self.matching += other.matching;
         self.skipped += other.skipped;
         self.unknown_peers += other.unknown_peers;
+        self.program_files += other.program_files;
         self.cut_short |= other.cut_short;
         let spans = self.times.into_iter().chain(other.times);
         self.times = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
@@ -297,6 +305,7 @@ impl Involved {
 
             let fit = sieve.fit(&event)?;
             involved.unknown_peers += u64::from(fit == Fit::UnknownPeer);
+            involved.program_files += u64::from(fit == Fit::ProgramFile);
             if fit != Fit::Yes
                 || fields.as_mut().is_some_and(|it| !it.count(&event))
                 || sieve.group_of(&event)?.is_some_and(|name| !groups.add(name, &event, sifting))
@@ -382,7 +391,9 @@ impl Sifting {
         let grouping = match (grouping, &field) {
             (None | Some(Grouping::Field), Some(_)) => Some(Grouping::Field),
             (Some(Grouping::Field), None) => return Err("say which field to group by".into()),
-            (Some(_), Some(_)) => return Err("a field goes with no other grouping".into()),
+            (Some(_), Some(_)) => {
+                return Err("group either by a field or by something else, but not by both".into());
+            }
             (grouping, None) => grouping,
         };
         Ok(Sifting { grouping, field, ..self })
@@ -595,7 +606,7 @@ mod tests {
     #[test]
     fn the_largest_group_is_named_and_counted_though_it_comes_after_many_others() {
         let name = |at| if at < 12_000 || at % 2 == 0 { format!("c{at}") } else { "acme".into() };
-        let recording = echo((0..32_000).map(|at| (1, format!("customer={}", name(at)))));
+        let recording = echo((0..32_000).map(|at| (1, format!("customer={};", name(at)))));
         let groups = groups_by_customer(&recording, EventFilter::default());
         let acme = groups.iter().find(|group| group.name == "acme").unwrap();
         assert_eq!((acme.events.0, acme.first.0), (10_000, 12_001));

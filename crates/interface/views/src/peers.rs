@@ -16,8 +16,11 @@ pub struct EventFilter {
 pub enum Fit {
     Yes,
     No,
-    /// It fits but for its peer, which is not known, since the opening of its connection has expired.
+    /// It fits but for its peer, which is not known: the start of its connection has expired, or a
+    /// traffic file opened the connection without addresses.
     UnknownPeer,
+    /// It fits, but is a piece of the program itself, and the sifting leaves those out.
+    ProgramFile,
 }
 
 /// None of them has [`Fit::No`].
@@ -33,7 +36,8 @@ pub(crate) fn fit(
 ) -> Result<Fit, Error> {
     let Some(connection) = legend.connection(side, event)? else {
         let has_expired = recording.start().inputs > 0 && is_on_a_connection(legend, event)?;
-        return Ok(if has_expired { Fit::UnknownPeer } else { Fit::No });
+        let is_unknown = has_expired || legend.opening(side, event)?.is_some();
+        return Ok(if is_unknown { Fit::UnknownPeer } else { Fit::No });
     };
     Ok(if peers.contains(connection.peer) { Fit::Yes } else { Fit::No })
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use contrail_api::{Big, Cell, Lane, Panel, Picture, PolicyNote};
 use contrail_machine::{RANDOM_CHANNEL, Span};
 use contrail_query::sets::{Block, Malformed};
-use contrail_query::{Grain, Policy, Range};
+use contrail_query::{Grain, Policy, Query, Range};
 use contrail_recording::{Error, Recording, Side, identities};
 
 use crate::columns::Columns;
@@ -38,6 +38,10 @@ struct Counts {
 }
 
 impl PictureReader {
+    pub fn of(query: &Query) -> PictureReader {
+        PictureReader(Ends::of(query))
+    }
+
     pub fn finish(
         self,
         recording: &Recording,
@@ -46,7 +50,9 @@ impl PictureReader {
         first_sink: u64,
         stop: Stop,
     ) -> Result<Picture, Error> {
-        let mut cut_short = self.0.lacks_sources();
+        // Ends that are given have no later part.
+        let has_next = stop != Stop::End && !self.0.are_given();
+        let mut cut_short = self.0.is_cut() || stop != Stop::End && !has_next;
         let (sources, sinks) = self.0.into_runs();
         let event_of = |side, identity: Option<u64>| {
             let runs = Vec::from_iter(identity.map(Range::only));
@@ -61,8 +67,7 @@ impl PictureReader {
         let last = sink.map_or(0, |event| event.time.0).max(first);
         let columns = Columns { times: Range { first, last }, count: COLUMNS };
 
-        let next_sink =
-            (stop != Stop::End).then(|| Big(sinks.last().map_or(first_sink, |run| run.last + 1)));
+        let next_sink = has_next.then(|| Big(sinks.last().map_or(first_sink, |run| run.last + 1)));
         let mut panel = |side, runs: &[Range]| {
             let (mut tally, started_at) = (Tally::default(), Instant::now());
             let mut walk = RunWalk(runs);

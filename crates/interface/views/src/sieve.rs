@@ -6,7 +6,9 @@ use std::collections::HashMap;
 use contrail_api::{Big, EventGroup, Grouping};
 use contrail_machine::{CLOCK_CHANNEL, Event, EventNumber, RANDOM_CHANNEL};
 use contrail_query::Range;
-use contrail_recording::{Connection, Error, EventBytes, Legend, Recording, Side};
+use contrail_recording::{
+    ChannelInfo, Connection, Error, EventBytes, FIRST_FILE_CHANNEL, Legend, Recording, Side,
+};
 
 use crate::{Fit, Sifting};
 
@@ -65,7 +67,23 @@ impl<'a> Sieve<'a> {
             || filter.needle.is_everywhere()
             || Range::only(event.number.0).clip(self.with_a_part).next().is_some()
             || filter.needle.is_in(self.bytes.of(event)?);
-        Ok(if stands { fit } else { Fit::No })
+        Ok(match stands {
+            true if fit == Fit::Yes
+                && self.sifting.folds_program_files
+                && self.is_of_a_script(event)? =>
+            {
+                Fit::ProgramFile
+            }
+            true => fit,
+            false => Fit::No,
+        })
+    }
+
+    fn is_of_a_script(&mut self, event: &Event) -> Result<bool, Error> {
+        let is_file = self.side == Side::Inputs && event.channel >= FIRST_FILE_CHANNEL;
+        Ok(is_file
+            && matches!(self.legend.describe(self.side, event)?,
+                Some(ChannelInfo::File { path, .. }) if path.ends_with(".py") || path.ends_with(".pyc")))
     }
 
     pub(crate) fn passes(&mut self, event: &Event) -> Result<bool, Error> {

@@ -7,7 +7,9 @@ use contrail_machine::{
 };
 use contrail_query::{Range, Selector, Term};
 use contrail_recording::{Error, Recording, Replay, Side};
-use contrail_symbols::{Bits, Global, GlobalError, REGISTER_NAMES, Symbols, assembly, call_stack};
+use contrail_symbols::{
+    Bits, Global, GlobalError, REGISTER_NAMES, Symbols, assembly, call_stack, script_stack,
+};
 
 use crate::excerpt;
 use crate::requests::{MESSAGE_CHANNELS, last_before};
@@ -69,15 +71,22 @@ pub fn crash(recording: &Recording) -> Result<Option<Crash>, Error> {
     let call = machine.cpu.registers[Register::A7.index()];
     let blamed = instruction.map_or(Vec::new(), |last| blamed_registers(fault, last, call));
     let request = last_message(recording)?;
+    let frames = stack.iter().flat_map(|&pc| {
+        let codes = [symbols.code(pc)].into_iter().chain(symbols.inlined_into(pc));
+        codes.map(move |code| Frame { pc: pc.0, code })
+    });
     Ok(Some(Crash {
         reason: advice(&replay).map_or(fault.to_string(), |advice| format!("{fault}. {advice}")),
         instruction: Big(machine.cpu.instructions.0),
         assembly: instruction.map(|instruction| assembly(&instruction, machine.cpu.pc)),
         operands: blamed.into_iter().map(operand).collect(),
-        stack: stack.iter().map(|&pc| Frame { pc: pc.0, code: symbols.code(pc) }).collect(),
+        stack: frames.take(Crash::FRAMES_MAX).collect(),
         request: request
             .map(|input| excerpt::listed(recording, Side::Inputs, &input))
             .transpose()?,
+        script_stack: (symbols.script_stack_function())
+            .and_then(|function| replay.try_function(function))
+            .map_or(Vec::new(), |written| script_stack(&written)),
     }))
 }
 

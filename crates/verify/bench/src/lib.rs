@@ -11,6 +11,7 @@ mod answers;
 mod benchmarks;
 mod cgroup;
 mod cluster;
+mod ledger;
 mod load;
 mod processes;
 mod program;

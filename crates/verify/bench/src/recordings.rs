@@ -57,6 +57,14 @@ pub(crate) struct Recording {
     reference: Program,
 }
 
+/// For recordings that are too large for this machine's disk.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Uploaded {
+    /// Generate none, and use these recordings of the cluster, the most popular first
+    #[arg(long, value_name = "GUEST=ID", value_delimiter = ',', value_parser = guest_and_id, requires = "cluster")]
+    uploaded: Vec<(&'static Guest, String)>,
+}
+
 #[derive(Debug)]
 enum Place {
     /// It has the recording in `rec`, and the planted incidents in `incidents`. No measured
@@ -102,6 +110,30 @@ impl Guest {
         let guest = guests.find(|guest| guest.name == name);
         guest.ok_or_else(|| format!("the guests are {}", names.join(", ")))
     }
+}
+
+impl Uploaded {
+    /// It is empty if none was named. Otherwise the benchmark takes the longest one's length.
+    pub(crate) async fn open(
+        &self,
+        bench: &mut Bench,
+        cluster: &Cluster,
+    ) -> Result<Vec<Arc<Recording>>> {
+        let opening = self.uploaded.iter().map(|(guest, id)| bench.uploaded(cluster, guest, id));
+        let recordings = try_join_all(opening).await?;
+        let longest = recordings.iter().map(|recording| recording.facts.instructions).max();
+        bench.instructions = longest.unwrap_or(bench.instructions);
+        Ok(recordings)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.uploaded.is_empty()
+    }
+}
+
+fn guest_and_id(text: &str) -> Result<(&'static Guest, String), String> {
+    let (guest, id) = text.split_once('=').ok_or("expected a guest, `=`, and an ID or a name")?;
+    Ok((Guest::named(guest)?, id.into()))
 }
 
 impl Bench {

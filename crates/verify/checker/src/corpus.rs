@@ -132,6 +132,10 @@ impl Run {
             let recording = recording.clone();
             move || if has_large_answers { large_questions(&recording) } else { Ok(Vec::new()) }
         });
+        let ends = spawn_blocking({
+            let recording = recording.clone();
+            move || if has_large_answers { questions_for_ends(&recording) } else { Ok(Vec::new()) }
+        });
         let backward = spawn_blocking({
             let recording = recording.clone();
             move || ask_oracle(&recording, under_index)
@@ -155,6 +159,7 @@ impl Run {
             (lookups::draw(&mut StdRng::seed_from_u64(seed), &recording, &questions), questions)
         })
         .await?;
+        questions.extend(ends.await??);
         let (guest, lookups, large) = (guest.name().into(), lookups?, large.await??);
         let large_questions = large.len();
         questions.extend(large);
@@ -225,6 +230,15 @@ fn ask_oracle(recording: &Recording, query: Query) -> Result<Option<Question>> {
     Ok(answer
         .filter(|text| text.len() <= ANSWER_BYTES_MAX)
         .map(|answer| Question { query, answer }))
+}
+
+/// The ends of all-to-all, and of a window that is wide at both of them.
+fn questions_for_ends(recording: &Recording) -> Result<Vec<Question>> {
+    let (facts, mut window) = (recording.facts(), Query { ends: true, ..Query::default() });
+    let all = Query { grain: Grain::Event, ..window.clone() };
+    window.sources.terms[0].events = Range { first: facts.inputs / 2, last: facts.inputs * 5 / 8 };
+    window.sinks.terms[0].events = Range { first: facts.outputs / 2, last: facts.outputs * 3 / 4 };
+    [all, window].into_iter().filter_map(|query| ask_oracle(recording, query).transpose()).collect()
 }
 
 /// Every byte against every byte, for as many of the first outputs as each size allows.

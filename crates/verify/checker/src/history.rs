@@ -291,6 +291,9 @@ pub(crate) struct Status {
     pub attempts: u32,
     pub progress: Option<Progress>,
     pub answer: Option<Digest>,
+    /// If so, it has no digest.
+    #[serde(default)]
+    pub is_on_demand: bool,
     /// Of the rows that came in the reply to a submission.
     pub rows_in_reply: Option<Digest>,
     pub error: Option<Refusal>,
@@ -321,6 +324,8 @@ pub(crate) struct Progress {
     pub warmth: String,
     #[serde(default)]
     pub method: Option<String>,
+    #[serde(default)]
+    pub method_reason: Option<String>,
 }
 
 /// Stands for some canonical text. The numbers are strings, as the API writes them.
@@ -349,6 +354,8 @@ pub(crate) enum Ending {
         rows: String,
         bytes: String,
     },
+    /// The end marker of an answer that is computed as it is read, whose figures are only estimates.
+    EndOnDemand,
     /// A command exited with success.
     Exited,
     Error(Refusal),
@@ -434,6 +441,10 @@ impl Progress {
         self.method.as_deref() == Some("scouts")
     }
 
+    pub(crate) fn uses_hubs(&self) -> bool {
+        self.method_reason.as_ref().is_some_and(|reason| reason.ends_with("has a hub"))
+    }
+
     pub(crate) fn streams_blocks(&self) -> bool {
         self.method.as_deref() == Some("blocks")
     }
@@ -459,7 +470,7 @@ impl Rows {
     }
 
     pub(crate) fn is_complete(&self) -> bool {
-        matches!(self.ending, Ending::End(_) | Ending::EndOfSets { .. } | Ending::Exited)
+        !matches!(self.ending, Ending::Error(_) | Ending::Broken(_))
     }
 }
 

@@ -86,8 +86,9 @@ async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Prepare { trial, recipe } => corpus::prepare(&trial, recipe).await?,
         Command::Campaign { trial, campaign } => {
+            let must_store = !campaign.shape.on_demand;
             let outcome = faults::campaign(&trial, campaign).await;
-            let verdict = check(&[trial]);
+            let verdict = check(&[trial], must_store);
             return outcome.and(verdict);
         }
         Command::Load { subject: Subject { trial, cluster }, crowd, seconds } => {
@@ -97,15 +98,19 @@ async fn run(command: Command) -> Result<ExitCode> {
         Command::Overload { subject: Subject { trial, cluster }, queries } => {
             load::overload(&trial, &cluster, queries).await?;
         }
-        Command::Check { trials } => return check(&trials),
+        Command::Check { trials } => return check(&trials, false),
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn check(trials: &[PathBuf]) -> Result<ExitCode> {
+fn check(trials: &[PathBuf], must_store_answers: bool) -> Result<ExitCode> {
     let mut report = Report::default();
     trials.iter().try_for_each(|trial| report.add_trial(trial))?;
     print!("{report}");
+    if must_store_answers && report.has_answers_on_demand() {
+        println!("broken: an answer was on demand, though all were small enough to store");
+        return Ok(ExitCode::FAILURE);
+    }
     Ok(if report.verdict.broken().is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

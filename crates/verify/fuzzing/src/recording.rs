@@ -22,8 +22,8 @@ use crate::{
 };
 
 const MARKER: &[u8] = b"@chunk";
-/// As in `docs/internals/recording-format.md`.
-const MANIFEST_HEADER: &[u8] = b"CONTRAIL\x03\0\0\0";
+/// As in `crates/engine/recording/FORMAT.md`.
+const MANIFEST_HEADER: &[u8] = b"CONTRAIL\x05\0\0\0";
 const CHUNK_HEADER: &[u8] = b"CTC\x01";
 /// A manifest may truthfully claim a run of any length.
 const MOST_INSTRUCTIONS: InstructionCount = InstructionCount(20_000);

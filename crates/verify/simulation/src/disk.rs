@@ -12,13 +12,14 @@ use bytes::Bytes;
 use contrail_graph::{InMemory, Objects, link::stream::Replay};
 use contrail_machine::{InstructionCount, Machine, Memory, Span, World};
 use contrail_plans::{
-    BlockInterval, Grant, Helpers, Host, InTurn, LinkOutcome, OutputKind, ScoutKit, Sweeper, Work,
-    WorkError, execute,
+    BlockInterval, Grant, Guest, Helpers, Host, HubKeeper, InTurn, Job, LinkOutcome, OutputKind,
+    ScoutKit, Sweeper, Work, WorkError, execute, execute_with_guest,
 };
+use contrail_query::{Observed, Policy};
 use contrail_scheduler::{
     Blob, BlobId, Failure, NodeId, Output, ReplayOrder, Saved, Series, Stored, TaskError, bundle,
 };
-use contrail_summary::{EventTooLarge, Logger, Summary};
+use contrail_summary::{EventTooLarge, Logger, Stretch, Summary};
 use contrail_testkit::TrafficWorld;
 
 use crate::{Subject, scouting::Unmapped};
@@ -77,6 +78,14 @@ pub(crate) struct GuestReplay {
     world: TrafficWorld,
 }
 
+/// It borrows its thread's logger and memory.
+struct LoggedGuest<'a> {
+    subject: &'a Subject,
+    policy: Policy,
+    logger: Option<Box<Logger>>,
+    replay: Option<GuestReplay>,
+}
+
 pub(crate) struct ReplayError(WorkError);
 
 struct TaskHost<'a> {
@@ -97,7 +106,7 @@ const RUN_OUTPUT_BYTES_MAX: usize = 1 << 16;
 
 thread_local! {
     // Fresh ones cost more than an epoch does.
-    static LOGGER: RefCell<Logger> = RefCell::default();
+    static LOGGER: Cell<Option<Box<Logger>>> = const { Cell::new(None) };
     static SWEEPER: Sweeper = Sweeper::default();
     static MEMORY: Cell<Option<Memory>> = const { Cell::new(None) };
 }
@@ -131,7 +140,7 @@ impl Disk {
             if let Work::Replay(ReplayOrder { cuts, .. }) = &grant.task.work {
                 ends.extend(cuts.iter().filter(|cut| (span.start..span.end).contains(cut)));
             }
-            return Ok(self.seal(subject, grant.job.series, &Vec::from_iter(ends), 1));
+            return Ok(self.seal(subject, &grant.job, &Vec::from_iter(ends), 1));
         }
         let read = |file| self.read(file);
         let products = self.execute(
@@ -159,28 +168,27 @@ impl Disk {
     pub(crate) fn seal(
         &mut self,
         subject: &Subject,
-        series: Series,
+        job: &Job,
         cuts: &[InstructionCount],
         bytes_each: u64,
     ) -> Vec<Output> {
-        let guest = &subject.guest;
-        let (mut machine, mut world) =
-            MEMORY.take().map_or_else(|| guest.start(), |memory| guest.start_in(memory));
-        _ = machine.run(cuts[0], &mut world, &mut ());
-        let mut outputs = Vec::new();
+        let (series, mut outputs) = (job.series, Vec::new());
+        let mut guest = LoggedGuest::new(subject, series.policy);
+        guest.restore(HubKeeper::lead_in_start(job, cuts[0])).expect("it cannot fail");
+        let mut hubs = HubKeeper::lead_in(job, cuts[0], |hub, until| {
+            let (logger, end) = guest.log(hub, until)?;
+            Ok((logger.find_hub(end), end))
+        })
+        .expect("it cannot fail");
         for &end in &cuts[1..] {
-            let summary = LOGGER.with_borrow_mut(|logger| {
-                logger.begin(&machine, series.policy, &Default::default(), 1 << 30);
-                log_until(end, &mut machine, &mut world, logger);
-                logger.seal(end)
-            });
+            let (logger, _) = guest.log(hubs.take_words(), end).expect("it cannot fail");
+            let summary = hubs.seal(logger, end);
             let mut content = Vec::new();
             summary.write_to(&mut content).expect("writing to memory");
             let bytes = summary.span.len() * bytes_each;
             let file = self.insert(content.into(), bytes, Some((series, summary.span)));
             outputs.push(Output::Summary(summary.span, file));
         }
-        MEMORY.set(Some(machine.memory));
         outputs
     }
 
@@ -192,22 +200,15 @@ impl Disk {
         cuts: &[InstructionCount],
         attempt: Attempt,
     ) -> (Result<BlockInterval, TaskError>, Products) {
-        let (guest, span) = (&subject.guest, grant.task.work.span().expect("a sweep has one"));
-        let (mut machine, mut world) =
-            MEMORY.take().map_or_else(|| guest.start(), |memory| guest.start_in(memory));
-        _ = machine.run(span.start, &mut world, &mut ());
+        let span = grant.task.work.span().expect("a sweep has one");
+        let (mut guest, mut at) = (LoggedGuest::new(subject, grant.job.query.policy), span.start);
+        guest.restore(at).expect("it cannot fail");
         let objects = InMemory::default();
         let host = self.host(grant, &|_| None, &objects, attempt);
         let interval = BlockInterval::make(&grant.job, span, &host, &mut |observed| {
-            let later = cuts.iter().copied().filter(|&cut| cut > machine.cpu.instructions);
-            let end = later.min().unwrap_or(span.end);
-            LOGGER.with_borrow_mut(|logger| {
-                logger.begin(&machine, grant.job.query.policy, observed, 1 << 30);
-                log_until(end, &mut machine, &mut world, logger);
-                Ok(logger.make_blocks(end))
-            })
+            at = cuts.iter().copied().filter(|&cut| cut > at).min().unwrap_or(span.end);
+            Ok(guest.log_observing(observed, Vec::new(), at).make_blocks(at))
         });
-        MEMORY.set(Some(machine.memory));
         (interval.map_err(TaskError::from), host.products.take())
     }
 
@@ -241,6 +242,10 @@ impl Disk {
         match &grant.task.work {
             Work::Scouting { step, inputs } => {
                 ScoutKit::new(Unmapped::new(subject)).execute(&grant.job, step, inputs, &host)?;
+            }
+            work if grant.job.may_run_guest_for_hubs(work) => {
+                let mut guest = LoggedGuest::new(subject, grant.job.query.policy);
+                execute_with_guest(&grant.job, work, &mut guest, &host)?;
             }
             work => execute(&grant.job, work, &host)?,
         }
@@ -297,14 +302,67 @@ pub(crate) fn replaying<T>(
     moment: InstructionCount,
     act: impl FnOnce(&mut GuestReplay) -> Result<T, ReplayError>,
 ) -> Result<T, WorkError> {
-    let guest = &subject.guest;
-    let (mut machine, mut world) =
-        MEMORY.take().map_or_else(|| guest.start(), |memory| guest.start_in(memory));
-    _ = machine.run(moment, &mut world, &mut ());
-    let mut replay = GuestReplay { machine, world };
+    let mut replay = GuestReplay::at(subject, moment);
     let outcome = act(&mut replay);
     MEMORY.set(Some(replay.machine.memory));
     outcome.map_err(|error| error.0)
+}
+
+impl GuestReplay {
+    fn at(subject: &Subject, moment: InstructionCount) -> GuestReplay {
+        let guest = &subject.guest;
+        let (mut machine, mut world) =
+            MEMORY.take().map_or_else(|| guest.start(), |memory| guest.start_in(memory));
+        _ = machine.run(moment, &mut world, &mut ());
+        GuestReplay { machine, world }
+    }
+}
+
+impl LoggedGuest<'_> {
+    fn new(subject: &Subject, policy: Policy) -> LoggedGuest<'_> {
+        LoggedGuest { subject, policy, logger: LOGGER.take(), replay: None }
+    }
+
+    fn log_observing(
+        &mut self,
+        observed: &Observed,
+        hub: Vec<Stretch>,
+        until: InstructionCount,
+    ) -> &mut Logger {
+        let GuestReplay { machine, world } = self.replay.as_mut().expect("it has been restored");
+        let logger = self.logger.get_or_insert_default();
+        logger.begin(machine, self.policy, observed, 1 << 30);
+        logger.assume_hub(hub);
+        log_until(until, machine, world, logger);
+        logger
+    }
+
+    fn give_back_memory(&mut self) {
+        self.replay.take().into_iter().for_each(|replay| MEMORY.set(Some(replay.machine.memory)));
+    }
+}
+
+impl Guest for LoggedGuest<'_> {
+    fn restore(&mut self, at: InstructionCount) -> Result<(), TaskError> {
+        self.give_back_memory();
+        self.replay = Some(GuestReplay::at(self.subject, at));
+        Ok(())
+    }
+
+    fn log(
+        &mut self,
+        hub: Vec<Stretch>,
+        until: InstructionCount,
+    ) -> Result<(&mut Logger, InstructionCount), TaskError> {
+        Ok((self.log_observing(&Observed::Outputs, hub, until), until))
+    }
+}
+
+impl Drop for LoggedGuest<'_> {
+    fn drop(&mut self) {
+        self.give_back_memory();
+        LOGGER.set(self.logger.take());
+    }
 }
 
 impl Replay for GuestReplay {
@@ -317,6 +375,16 @@ impl Replay for GuestReplay {
     fn run(&mut self, until: InstructionCount, logger: &mut Logger) -> Result<(), ReplayError> {
         _ = self.machine.run(until, &mut self.world, logger);
         Ok(())
+    }
+
+    fn skip(&mut self, until: InstructionCount) -> Result<(), ReplayError> {
+        _ = self.machine.run(until, &mut self.world, &mut ());
+        Ok(())
+    }
+
+    fn fork(&self) -> Result<GuestReplay, ReplayError> {
+        let memory = Memory::new().expect("limit: the host has no room for a guest");
+        Ok(GuestReplay { machine: self.machine.fork(memory), world: self.world.clone() })
     }
 }
 
@@ -388,12 +456,8 @@ impl Host for TaskHost<'_> {
         Ok(())
     }
 
-    fn emit_saved(&self, kind: OutputKind, saved: Saved) {
-        self.products.borrow_mut().outputs.push((kind, Blob::Saved(saved, None)));
-    }
-
-    fn inline_bytes_max(&self, kind: OutputKind) -> usize {
-        self.sizes.inline_bytes_max(kind)
+    fn emit_saved(&self, saved: Saved) {
+        self.products.borrow_mut().outputs.push((OutputKind::Result, Blob::Saved(saved, None)));
     }
 
     fn objects(&self) -> &dyn Objects {

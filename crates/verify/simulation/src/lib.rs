@@ -36,12 +36,13 @@ pub use recovery::{Victim, recovery};
 pub use seeds::{Broken, run_seeds};
 pub use steady::steady;
 pub use storm::{
-    blocks_storm, charged_storm, cramped_storm, followed_storm, handover_storm, linked_storm,
-    scouted_storm, storm,
+    blocks_storm, charged_storm, cramped_storm, followed_storm, handover_storm, hubs_storm,
+    linked_storm, racing_storm, scouted_storm, storm, wave_storm,
 };
 pub use subject::{Question, Strategy, Subject};
 pub use tally::Tally;
 pub use timing::{
-    Hindrance, Rival, Shape, Upset, all_at_once, beside, follow_up, hindered, saturated, under_load,
+    Hindrance, Rival, Shape, Upset, all_at_once, beside, beside_blocked_replays, follow_up,
+    hindered, saturated, three_series, under_load,
 };
 pub use warm::warm_passes;

@@ -6,8 +6,8 @@ use clap::{Parser, ValueEnum};
 use contrail_simulation::{
     Broken, Burst, Crowd, Hindrance, Rival, Shape, Strategy, Upset, Victim, all_at_once, beside,
     blocks_storm, burst, charged_storm, cramped, cramped_storm, follow_up, followed_storm,
-    handover_storm, hindered, linked_storm, recovery, run_seeds, saturated, scouted_storm, steady,
-    storm, under_load, warm_passes,
+    handover_storm, hindered, hubs_storm, linked_storm, racing_storm, recovery, run_seeds,
+    saturated, scouted_storm, steady, storm, under_load, warm_passes, wave_storm,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -50,14 +50,20 @@ enum Scenario {
     CrampedStorm,
     /// The same as the storm, with linking, linked queries and lost blocks.
     LinkedStorm,
+    /// The same, with links that go in several waves.
+    WaveStorm,
     /// The same, with slow planners.
     ChargedStorm,
     /// The same, while handovers are lost, late or doubled.
     HandoverStorm,
     /// The same as the storm, with narrow queries that scout.
     ScoutedStorm,
+    /// The same, with scouts so slow that summaries often win a race.
+    RacingStorm,
     /// A storm whose narrow queries stream blocks.
     BlocksStorm,
+    /// A storm whose dense flows have hubs, which often miss.
+    HubsStorm,
     /// A storm about a run that grows, and is linked as a stream.
     FollowedStorm,
     /// The wait of one warm pass and of 50 at once, when planning takes time.
@@ -136,11 +142,14 @@ fn main() -> ExitCode {
         Scenario::Storm => storm(seed),
         Scenario::CrampedStorm => cramped_storm(seed),
         Scenario::LinkedStorm => linked_storm(seed),
+        Scenario::WaveStorm => wave_storm(seed),
         Scenario::ChargedStorm => charged_storm(seed),
         Scenario::ScoutedStorm => scouted_storm(seed),
+        Scenario::RacingStorm => racing_storm(seed),
         Scenario::HandoverStorm => handover_storm(seed),
         Scenario::FollowedStorm => followed_storm(seed),
         Scenario::BlocksStorm => blocks_storm(seed),
+        Scenario::HubsStorm => hubs_storm(seed),
         Scenario::WarmPasses => warm_passes(seed, shape, 50),
         Scenario::Steady => steady(seed),
         Scenario::PlannerCrash => recovery(seed, Victim::Planner),

@@ -22,6 +22,10 @@ pub(crate) struct Store {
     pub(crate) megabytes_sent: usize,
     /// Each chunk of events takes this much longer to reach this node.
     pub(crate) slow_link: Option<(NodeId, Duration)>,
+    /// The first host takes this much longer for each chunk.
+    pub(crate) slow_host: Duration,
+    /// A replay fails once it has stood still for this long.
+    pub(crate) patience: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -116,8 +120,10 @@ impl Store {
         line.under_way += 1;
         let mut hasher = DefaultHasher::new();
         chunk.hash(&mut hasher);
-        let free_at = &mut self.host_free_at[hasher.finish() as usize % HOSTS];
-        *free_at = now.max(*free_at) + self.pace * megabytes;
+        let host = hasher.finish() as usize % HOSTS;
+        let free_at = &mut self.host_free_at[host];
+        *free_at =
+            now.max(*free_at) + self.pace * megabytes + self.slow_host * u32::from(host == 0);
         let slow_link = self.slow_link.filter(|link| (link.0, Stream::Events) == (node, stream));
         let delay = slow_link.map_or(Duration::ZERO, |link| link.1);
         self.arrivals.insert((*free_at + delay, node, chunk));

@@ -70,6 +70,16 @@ pub fn linked_storm(seed: u64) -> Tally {
     rage(cluster)
 }
 
+/// The same as [`linked_storm`], with links that go in several waves.
+pub fn wave_storm(seed: u64) -> Tally {
+    let mut cluster = Cluster::new(seed);
+    cluster.links_after_queries = true;
+    cluster.waves_per_link = pick(&mut cluster.random, &[2, 3, 8]);
+    // Only then does a link keep spares.
+    cluster.shards_per_link = (seed % 2 == 1).then_some(3);
+    rage(cluster)
+}
+
 /// The same as [`linked_storm`], with planners that are slow and can plan only one job in a step.
 pub fn charged_storm(seed: u64) -> Tally {
     let mut cluster = Cluster::new(seed);
@@ -97,6 +107,20 @@ pub fn blocks_storm(seed: u64) -> Tally {
     cluster.summary_bytes_per_query = pick(random, &[0, 1]);
     cluster.handover_weather = random.random::<bool>().then(|| handover_weather(random));
     if random.random_ratio(1, 4) { rage_with_scouts(cluster) } else { rage(cluster) }
+}
+
+/// The same as [`storm`], but the flows are dense, and move to summaries with hubs. Many of those miss.
+pub fn hubs_storm(seed: u64) -> Tally {
+    let mut cluster = Cluster::new(seed);
+    let random = &mut cluster.random;
+    let (subject, policy) =
+        (Subject::stirred(random), pick(random, &[Policy::Data, Policy::Index]));
+    let questions =
+        (0..random.random_range(2..=6)).map(|_| subject.question_for_hubs(random, policy));
+    let questions = questions.collect();
+    cluster.handover_weather = random.random::<bool>().then(|| handover_weather(random));
+    cluster.room_bytes = pick(random, &[None, None, None, Some(8000)]);
+    rage_over(cluster, questions)
 }
 
 /// The same as [`storm`], about a run that grows and is followed meanwhile. In half of the seeds its start expires.
@@ -129,7 +153,21 @@ pub fn scouted_storm(seed: u64) -> Tally {
     rage_with_scouts(Cluster::new(seed))
 }
 
+/// The same, but replays are quick and each scout is slow, so summaries often win a race.
+pub fn racing_storm(seed: u64) -> Tally {
+    let mut cluster = Cluster::new(seed);
+    let questions = set_up_scouting(&mut cluster);
+    let (replay, step) = (Duration::from_millis(100), Duration::from_millis(300));
+    cluster.pace = Pace { replay, step, ..pace(&mut cluster.random) };
+    rage_at_its_pace(cluster, questions)
+}
+
 fn rage_with_scouts(mut cluster: Cluster) -> Tally {
+    let questions = set_up_scouting(&mut cluster);
+    rage_over(cluster, questions)
+}
+
+fn set_up_scouting(cluster: &mut Cluster) -> Vec<Question> {
     let random = &mut cluster.random;
     let subjects =
         [Subject::sparse(random), Subject::sparse(random), Subject::new(random, 2000, None)];
@@ -142,7 +180,7 @@ fn rage_with_scouts(mut cluster: Cluster) -> Tally {
     }));
     cluster.links_after_queries = random.random_ratio(1, 4);
     cluster.room_bytes = pick(random, &[None, None, None, Some(600)]);
-    rage_over(cluster, questions)
+    questions
 }
 
 fn rage(mut cluster: Cluster) -> Tally {
@@ -150,8 +188,12 @@ fn rage(mut cluster: Cluster) -> Tally {
     rage_over(cluster, questions)
 }
 
-fn rage_over(mut cluster: Cluster, mut questions: Vec<Question>) -> Tally {
+fn rage_over(mut cluster: Cluster, questions: Vec<Question>) -> Tally {
     cluster.pace = Pace { planning: cluster.pace.planning, ..pace(&mut cluster.random) };
+    rage_at_its_pace(cluster, questions)
+}
+
+fn rage_at_its_pace(mut cluster: Cluster, mut questions: Vec<Question>) -> Tally {
     cluster.sizes = sizes(&mut cluster.random, &questions);
     let mut nodes = nodes(&mut cluster.random);
     if !cluster.pace.planning.is_zero() {

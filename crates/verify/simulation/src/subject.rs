@@ -39,6 +39,8 @@ pub enum Strategy {
 
 /// Many random queries have an empty answer, which proves less.
 const TRIES_FOR_ROWS: usize = 3;
+/// With fewer, a sample would be too short to show a hub.
+const STIRRED_INSTRUCTIONS: u64 = 40_000;
 
 impl Strategy {
     pub const ALL: [Strategy; 3] =
@@ -72,6 +74,13 @@ impl Subject {
             || Guest { elf: scatter_elf(random.random()), ..Guest::random(random.random(), 3000) };
         let guest = std::iter::repeat_with(draw).find(|guest| !oracle(guest, &copies).is_empty());
         Subject::of_guest(guest.expect("the guests never run out"), random, None)
+    }
+
+    /// Its flows are dense, and have hubs that come and go.
+    pub(crate) fn stirred(random: &mut StdRng) -> Rc<Subject> {
+        let guest = Guest::stirred(random.random(), STIRRED_INSTRUCTIONS);
+        let fixed_epochs = random.random_ratio(1, 3).then(|| random.random_range(8..40));
+        Subject::of_guest(guest, random, fixed_epochs)
     }
 
     fn of_guest(guest: Guest, random: &mut StdRng, fixed_epochs: Option<u64>) -> Rc<Subject> {
@@ -219,6 +228,23 @@ impl Subject {
             ..Tuning::DEFAULT
         };
         question.with_scouts(tuning)
+    }
+
+    /// From an early input, to a late output, or both. It may try hubs.
+    pub(crate) fn question_for_hubs(
+        self: &Rc<Self>,
+        random: &mut StdRng,
+        policy: Policy,
+    ) -> Question {
+        let (early, late) = (random.random_range(0.0..0.3), random.random_range(0.7..1.0));
+        let (parts, strategy) = match random.random_range(0..3) {
+            0 => ([[early; 2], [0.0, 1.0]], Strategy::Forward),
+            1 => ([[0.0, 1.0], [late; 2]], Strategy::Backward),
+            _ => ([[early; 2], [late; 2]], Strategy::Backward),
+        };
+        let mut question = self.question_between(parts, policy, strategy).expect("it is earlier");
+        question.job.allow_hubs(question.ends);
+        question
     }
 
     /// The sources of a late output, which one scout finds unless it `is_dense`. `None` if it has none.

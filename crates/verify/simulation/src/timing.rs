@@ -47,6 +47,8 @@ pub enum Upset {
     /// A worker is paused, the coordinator killed, and another worker too. Some are late to answer
     /// the successor.
     Failures,
+    /// One of the store's hosts is so slow that some reads time out.
+    Timeouts,
 }
 
 /// A cold query whose answer is less urgent than a narrow one's.
@@ -62,6 +64,8 @@ const LONG_PAUSE: Duration = Duration::from_secs(60);
 const HANDICAP: u32 = 10;
 const INSTRUCTIONS_PER_CORE: u64 = 200;
 const PAUSE: Duration = Duration::from_millis(1500);
+const READ_TIMEOUT: Duration = Duration::from_secs(25);
+const SLOW_HOST_DELAY: Duration = Duration::from_millis(200);
 
 impl Shape {
     /// 1e11 instructions on 32 cores.
@@ -233,6 +237,10 @@ pub fn saturated(seed: u64, shape: Shape, megabytes_per_second: u32, upset: Upse
     };
     match upset {
         Upset::None => {}
+        Upset::Timeouts => {
+            let store = cluster.store.as_mut().expect("it was set above");
+            (store.slow_host, store.patience) = (SLOW_HOST_DELAY, Some(READ_TIMEOUT));
+        }
         Upset::FalseAlarms => {
             cluster.run_for(2 * PAUSE);
             hiccups(&mut cluster, PAUSE);
@@ -252,6 +260,43 @@ pub fn saturated(seed: u64, shape: Shape, megabytes_per_second: u32, upset: Upse
     let store = cluster.store.as_ref().expect("it was set above");
     cluster.tally.add("megabytes read", store.megabytes_sent);
     cluster.run_for(LONG_PAUSE);
+    cluster.finish(DEADLINE)
+}
+
+/// Asks a wide query whose summaries exist, and again while a narrow one's replays wait for the store on every core.
+pub fn beside_blocked_replays(seed: u64, shape: Shape) -> Tally {
+    let (mut cluster, nodes) = shape.start(seed);
+    let narrow = shape.question(&mut cluster, Policy::Data);
+    let subject = narrow.subject.twin(&mut cluster.random);
+    let wide = subject.whole_question(Policy::Data, Strategy::PruneThenForward);
+    let wait_for_wide = |cluster: &mut Cluster| {
+        let query = cluster.submit(nodes[0], &wide);
+        cluster.run_until(DEADLINE, |cluster| cluster.ending(query).is_some());
+        cluster.wait(query).expect("failure: a wide query")
+    };
+    wait_for_wide(&mut cluster);
+    (cluster.pace.step, cluster.pace.least_step) = (15 * TICK, 15 * TICK);
+    let alone = wait_for_wide(&mut cluster);
+    cluster.store = Some(Store::new(1));
+    cluster.submit(nodes[0], &narrow);
+    cluster.run_for(PAUSE);
+    let wait = wait_for_wide(&mut cluster);
+    cluster.tally.time("wait for each second of the ideal", wait.div_f64(alone.as_secs_f64()));
+    cluster.store = None;
+    cluster.finish(DEADLINE)
+}
+
+/// Asks cold queries about three recordings, a few seconds apart. Each worker has the disk for its part of five.
+pub fn three_series(seed: u64, shape: Shape) -> Tally {
+    let (mut cluster, nodes) = shape.start(seed);
+    (cluster.pace.best_luck, cluster.seals_alike) = (0.8, true);
+    cluster.set_summary_room(5 * shape.instructions() / shape.nodes as u64);
+    let question = shape.question(&mut cluster, Policy::Data);
+    for &node in &nodes[..3] {
+        let twin = question.about_twin(&mut cluster.random);
+        cluster.submit(node, &twin);
+        cluster.run_for(2 * PAUSE);
+    }
     cluster.finish(DEADLINE)
 }
 

@@ -544,6 +544,79 @@ fn a_link_ends_among_losses_though_a_lost_epoch_seals_at_other_cuts() {
     check(12, |seed| link_under_steady_losses(seed, 4, false));
 }
 
+/// A lost epoch would be cut anew, and then all would be joined again.
+#[test]
+fn a_link_whose_epochs_have_spares_repeats_only_the_share_of_each_lost_worker() {
+    let tally = check(8, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 40, 1);
+        (cluster.pace.step, cluster.sizes) = (Duration::from_secs(1), SMALL_FILES);
+        cluster.shards_per_link = Some(8);
+        let question = question(&Subject::with_checkpoints(&mut cluster.random, 2000, 40), 0);
+        let link = cluster.link(nodes[0], &question, u64::MAX);
+        let spared = [nodes[0], cluster.planner(link).unwrap()];
+        let has_tied = |cluster: &Cluster| cluster.tally.count("ties") > 0;
+        assert!(cluster.run_until(DEADLINE, has_tied));
+        let prepared = cluster.tally.count("epochs prepared");
+        for victim in nodes.into_iter().filter(|node| !spared.contains(node)).take(2) {
+            cluster.strike(Fault::Crash(victim));
+            cluster.run_until(Duration::from_secs(8), |cluster| !cluster.is_linking());
+        }
+        assert_is_linked(&mut cluster, &question);
+        assert_eq!(cluster.tally.count("epochs prepared"), prepared);
+        assert!(cluster.tally.count("ties") < prepared * 3 / 2, "{}", cluster.tally);
+        let query = admit(&mut cluster, spared[0], &question);
+        finish_with_answers(cluster, &[query])
+    });
+    assert_eq!(tally.count("objects that links saved"), 0);
+    assert_eq!(tally.count("queries that read a graph"), 8);
+}
+
+#[test]
+fn a_link_whose_spares_do_not_fit_the_disks_ends_without_them() {
+    check(12, |seed| {
+        let (mut cluster, nodes, question) = with_small_disks(seed, GIB);
+        cluster.shards_per_link = Some(3);
+        ask_and_link(cluster, nodes[seed as usize % 6], &question, seed)
+    });
+}
+
+/// It has the 3,520 epochs, 128 shards and 100 workers of the full size. Workers die every half minute, and then every
+/// other second.
+#[test]
+fn a_full_size_link_needs_copies_only_under_frequent_losses_and_makes_few_requests() {
+    let (mut cluster, nodes) = cluster(0, 100, 8);
+    (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(14_000), 1.0);
+    (cluster.pace.step, cluster.sizes) = (Duration::from_secs(3), SMALL_FILES);
+    (cluster.shards_per_link, cluster.seals_alike) = (Some(128), true);
+    let draw = || Subject::new(&mut cluster.random, 7040, Some(3520));
+    let subject = std::iter::repeat_with(draw).find(|it| it.instructions() == 7040).unwrap();
+    let question = question(&subject.checkpointed(3520), 0);
+    let link = cluster.link(nodes[0], &question, u64::MAX);
+    let spared = [nodes[0], cluster.planner(link).unwrap()];
+    let victims = nodes.into_iter().filter(|node| !spared.contains(node));
+    let pauses = [5, 30, 8].into_iter().chain([2; 90]).map(Duration::from_secs);
+    for (losses, (victim, pause)) in victims.zip(pauses).enumerate() {
+        if cluster.run_until(pause, |cluster| !cluster.is_linking()) {
+            break;
+        }
+        assert!(losses > 8 || cluster.tally.count("links that saved their results") == 0);
+        cluster.strike(Fault::Crash(victim));
+    }
+    assert!(!cluster.is_linking(), "the link has not ended");
+    let query = admit(&mut cluster, spared[0], &question);
+    let tally = finish_with_answers(cluster, &[query]);
+    assert_eq!(tally.count("queries that read a graph"), 1);
+    // With an item for each epoch and shard, each of these would be over 900,000.
+    for (name, bounds) in [
+        ("files fetched", 30_000..80_000),
+        ("inputs of waves", 57_000..120_000),
+        ("objects that links saved", 1..80_000),
+        ("inputs of waves from the store", 1..10_000),
+    ] {
+        assert!(bounds.contains(&tally.count(name)), "{name}\n{tally}");
+    }
+}
+
 #[test]
 fn a_link_that_loses_its_planner_goes_on_from_its_finished_stages() {
     let time_with = |loss: Option<Duration>| {
@@ -561,6 +634,34 @@ fn a_link_that_loses_its_planner_goes_on_from_its_finished_stages() {
     let usual = time_with(None);
     let time = time_with(Some(usual * 9 / 10));
     assert!(time < usual * 3 / 2, "{usual:?} became {time:?}");
+}
+
+/// A query's summaries, and its replays under way, cross the ends of the backlogs.
+#[test]
+fn backlogs_that_follow_one_another_make_an_exact_graph_though_each_loses_a_node() {
+    let tally = check(48, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 5, 1);
+        (cluster.pace.step, cluster.sizes) = (Duration::from_millis(200), SMALL_FILES);
+        (cluster.pace.downtime, cluster.waves_per_link) = (Duration::ZERO, 1 + seed % 3);
+        let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 20);
+        let (question, end) = (question(&subject, seed), subject.instructions());
+        let first = admit(&mut cluster, nodes[0], &question);
+        cluster.run_for(TICK * (seed as u32 % 16));
+        let mut tip = Default::default();
+        for [start, end] in [[0, end / 3], [end / 3, end - 7], [end - 7, end]] {
+            let backlog = (tip, contrail_machine::Span::new(start, end));
+            let job = cluster.submit_backlog(nodes[0], &question, backlog);
+            cluster.run_for(TICK * (seed as u32 * 7 % 30));
+            let others = Vec::from_iter(cluster.living().into_iter().filter(|it| *it != nodes[0]));
+            cluster.strike(Fault::Crash(others[seed as usize % others.len()]));
+            tip = cluster.await_backlog(nodes[0], job, question.job.series, DEADLINE);
+            assert_eq!(tip.span().end.0, end);
+        }
+        let last = admit(&mut cluster, nodes[0], &question);
+        finish_with_answers(cluster, &[first, last])
+    });
+    assert!(tally.count("queries that read a graph") >= 48, "{tally}");
+    assert_eq!(tally.count("queries that fell back on their own passes"), 0);
 }
 
 /// A link whose later stages take far longer than its replays.
@@ -859,12 +960,17 @@ fn with_room(seed: u64, percent: u64) -> (Cluster, Vec<NodeId>, Question) {
 #[test]
 fn a_link_that_is_taken_over_keeps_the_summaries_that_fit() {
     check(12, |seed| {
-        let (mut cluster, nodes, question) = with_room(seed, 60);
-        cluster.pace.step = Duration::from_millis(300);
-        let link = cluster.link(nodes[0], &question, u64::MAX);
-        let planner = cluster.planner(link).unwrap();
-        cluster.link(any_worker(&nodes, planner), &question, u64::MAX);
-        cluster.run_for(Duration::from_secs(1 + seed % 4));
+        let start = || {
+            let (mut cluster, nodes, question) = with_room(seed, 60);
+            cluster.pace.step = Duration::from_millis(300);
+            let link = cluster.link(nodes[0], &question, u64::MAX);
+            let planner = cluster.planner(link).unwrap();
+            cluster.link(any_worker(&nodes, planner), &question, u64::MAX);
+            (cluster, planner, question)
+        };
+        let ((mut calm, _, question), (mut cluster, planner, _)) = (start(), start());
+        assert_is_linked(&mut calm, &question);
+        cluster.run_for((calm.now() - cluster.now()) * (1 + seed as u32 % 4) / 5);
         assert!(cluster.is_linking());
         cluster.strike(Fault::Crash(planner));
         assert_is_linked(&mut cluster, &question);

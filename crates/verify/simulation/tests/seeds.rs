@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use contrail_simulation::{
     Crowd, Tally, Victim, blocks_storm, charged_storm, cramped_storm, crowd, followed_storm,
-    handover_storm, linked_storm, recovery, run_seeds, scouted_storm, storm,
+    handover_storm, hubs_storm, linked_storm, racing_storm, recovery, run_seeds, scouted_storm,
+    storm, wave_storm,
 };
 
 #[test]
@@ -43,6 +44,16 @@ fn every_promise_holds_in_a_storm_with_linked_graphs() {
 }
 
 #[test]
+fn every_promise_holds_in_a_storm_with_links_of_several_waves() {
+    let (tally, broken) = run_seeds(0..200, wave_storm);
+    assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- wave-storm --seed SEED");
+    for reached in ["waves that followed another", "graphs published", "queries that read a graph"]
+    {
+        assert!(tally.count(reached) > 10, "too few of: {reached}\n{tally}");
+    }
+}
+
+#[test]
 fn every_promise_holds_in_a_storm_with_slow_planners() {
     let (tally, broken) = run_seeds(0..200, charged_storm);
     assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- charged-storm --seed SEED");
@@ -62,10 +73,13 @@ fn every_promise_holds_in_a_storm_that_loses_delays_and_doubles_handovers() {
 fn every_promise_holds_in_a_storm_while_queries_scout() {
     let (tally, broken) = run_seeds(0..500, scouted_storm);
     assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- scouted-storm --seed SEED");
-    for reached in ["dense flows answered by summaries", "races won by summaries"] {
-        assert!(tally.count(reached) > 17, "too few of: {reached}\n{tally}");
-    }
+    assert!(tally.count("dense flows answered by summaries") > 17, "{tally}");
     assert!(tally.count("queries answered by scouts") > 500, "{tally}");
+
+    let (racing, broken) = run_seeds(500..750, racing_storm);
+    assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- racing-storm --seed SEED");
+    let races_won = [&tally, &racing].map(|it| it.count("races won by summaries"));
+    assert!(races_won.iter().sum::<u64>() > 27, "too few races: {races_won:?}");
 }
 
 #[test]
@@ -85,6 +99,15 @@ fn every_promise_holds_in_a_storm_whose_narrow_queries_stream_blocks() {
 }
 
 #[test]
+fn every_promise_holds_in_a_storm_whose_dense_flows_have_hubs() {
+    let (tally, broken) = run_seeds(0..200, hubs_storm);
+    assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- hubs-storm --seed SEED");
+    for reached in ["the flow is dense, and has a hub", "the flow has lost its hub"] {
+        assert!(tally.count(reached) > 10, "too few of: {reached}\n{tally}");
+    }
+}
+
+#[test]
 fn every_promise_holds_in_a_storm_about_a_followed_run() {
     let (tally, broken) = run_seeds(0..150, followed_storm);
     assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- followed-storm --seed SEED");
@@ -92,7 +115,7 @@ fn every_promise_holds_in_a_storm_about_a_followed_run() {
         "followers deposed",
         "needless objects deleted",
         "queries that read a graph",
-        "stretches prepared ahead",
+        "backlogs linked in waves",
         "tips that lack an earlier part",
         "volumes merged",
     ] {
@@ -110,6 +133,7 @@ fn a_seed_determines_a_run() {
         linked_storm,
         handover_storm,
         blocks_storm,
+        hubs_storm,
         cramped_storm,
     ] {
         for seed in 0..20 {

@@ -923,13 +923,11 @@ fn the_graph_of_a_busy_service_stays_within_two_saves_of_it() {
     cluster.pace.replay = seconds(3000);
     cluster.follow(&question(&run, 0), 4, false);
     cluster.await_follower();
-    open_bug("K45", "queries wait", || {
-        for _ in 0..60 {
-            cluster.extend_run(INSTRUCTIONS_PER_SAVE);
-            cluster.run_for(seconds(3));
-            assert!(cluster.follower_lag() <= 2 * INSTRUCTIONS_PER_SAVE, "queries wait");
-        }
-    });
+    for _ in 0..60 {
+        cluster.extend_run(INSTRUCTIONS_PER_SAVE);
+        cluster.run_for(seconds(3));
+        assert!(cluster.follower_lag() <= 2 * INSTRUCTIONS_PER_SAVE, "queries wait");
+    }
 }
 
 /// Whether a follower that is three minutes behind comes within one minute of its service, in ten minutes.
@@ -957,7 +955,7 @@ fn follower_catches_up_beside(cold_askers: usize) -> bool {
 #[test]
 fn a_follower_that_is_minutes_behind_catches_up_beside_cold_queries() {
     assert!(follower_catches_up_beside(0));
-    open_bug("Q700", "stays behind", || assert!(follower_catches_up_beside(8), "it stays behind"));
+    assert!(follower_catches_up_beside(8));
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::{panic::RefUnwindSafe, time::Duration};
 
 use contrail_simulation::{
-    Burst, Hindrance, Rival, Shape, Tally, Upset, all_at_once, beside, burst, follow_up, hindered,
-    run_seeds, saturated, under_load,
+    Burst, Hindrance, Rival, Shape, Tally, Upset, all_at_once, beside, beside_blocked_replays,
+    burst, follow_up, hindered, run_seeds, saturated, three_series, under_load,
 };
 use contrail_testkit::open_bug;
 
@@ -71,6 +71,17 @@ fn a_store_that_is_slow_for_all_is_not_read_more_for_that() {
     assert!(slow <= fast + fast / 20, "{fast} MB became {slow} MB");
 }
 
+#[test]
+fn reads_that_time_out_cost_only_their_tasks() {
+    let shape =
+        Shape { nodes: 20, checkpoints: 144, replay: Duration::from_secs(1000), ..Shape::LARGE };
+    let [calm, upset] = [Upset::None, Upset::Timeouts]
+        .map(|upset| tally(1, |seed| saturated(seed, shape, 1000, upset)));
+    assert!(upset.count("fault: a task fails") > 0, "{upset}");
+    assert_eq!(upset.count("workers lost"), 0, "{upset}");
+    assert!(upset.count("megabytes read") <= calm.count("megabytes read") * 3 / 2, "{calm}{upset}");
+}
+
 /// Each of 132 epochs logs for a quarter of a second, and waits many times as long for the store.
 #[test]
 fn a_short_run_has_few_epochs_on_a_large_cluster_with_a_slow_store() {
@@ -111,6 +122,11 @@ fn an_all_to_all_query_gives_way_to_a_narrow_one() {
 }
 
 #[test]
+fn a_wide_pass_runs_on_the_cores_of_replays_that_wait_for_the_store() {
+    assert_adds_at_most(20, |seed| beside_blocked_replays(seed, Shape::SMALL));
+}
+
+#[test]
 fn a_cold_query_leaves_no_sliver_of_the_run_to_its_follow_up() {
     assert_takes_at_most(5, |seed| follow_up(seed, Shape::SMALL, false));
 }
@@ -133,6 +149,17 @@ fn a_burst_on_three_cold_recordings_is_not_refused() {
     assert_eq!(tally.count("queries refused"), 0, "{tally}");
     // Six replays of about seven seconds each are urgent, and those under `index` take a minute.
     assert!(tally.longest("wait of a narrow query").unwrap() < Duration::from_secs(42), "{tally}");
+}
+
+/// One series is many times what a worker's disk holds, and all three fit the cluster.
+#[test]
+fn three_series_in_a_row_are_each_replayed_once_and_a_pass_visits_each_worker_once() {
+    let shape = Shape { nodes: 40, replay: Duration::from_secs(4000), ..Shape::LARGE };
+    let tally = tally(2, |seed| three_series(seed, shape));
+    let (queries, replay) = (tally.count("queries answered"), shape.replay.as_millis() as u64);
+    assert_eq!((queries, tally.count("summaries evicted")), (6, 0), "{tally}");
+    assert!(tally.count("core-milliseconds of replay") <= queries * replay * 11 / 10, "{tally}");
+    assert!(tally.count("handovers") <= queries * shape.nodes as u64 * 5 / 4, "{tally}");
 }
 
 #[test]

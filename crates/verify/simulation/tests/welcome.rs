@@ -61,13 +61,14 @@ fn the_wait_of_linked_queries_on_64_cores_does_not_grow_with_the_load() {
     assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
 }
 
-/// Six cores can take 400 narrow ones in these ten minutes, or 100 wide ones.
+/// Six cores can take 400 narrow ones in these ten minutes, or 100 wide ones. Refusals come in bunches of up to 16,
+/// so it takes many runs to measure their rate.
 #[test]
 fn at_half_the_full_load_at_most_one_expensive_linked_query_in_a_hundred_is_refused() {
-    let narrow = check(6, |seed| offer(seed, (3, 2), Strategy::Backward, (200, 600)));
+    let narrow = check(48, |seed| offer(seed, (3, 2), Strategy::Backward, (200, 600)));
     let wide = check(6, |seed| offer(seed, (3, 2), Strategy::PruneThenForward, (50, 600)));
     let answered = [narrow, wide].map(|tally| tally.count("queries answered"));
-    assert!(answered[0] >= 1188 && answered[1] >= 297, "{answered:?} are answered");
+    assert!(answered[0] >= 9504 && answered[1] >= 297, "{answered:?} are answered");
 }
 
 #[test]

@@ -8,15 +8,18 @@ mod echo;
 mod funnel;
 mod glutton;
 mod joined;
+mod look_ups;
 mod open_bug;
 mod program;
 mod queries;
 mod scatter;
 mod shuffle;
 mod soup;
+mod stirred;
 mod system;
 mod tally;
 mod traffic;
+mod vast;
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -26,13 +29,15 @@ use rand::{SeedableRng, rngs::StdRng};
 pub use echo::{echo_elf, padded_echo_elf, plodding_echo_elf};
 pub use funnel::{FUNNEL_HALF, funnel_elf};
 pub use glutton::glutton_elf;
+pub use look_ups::{LOOK_UP_CODE, LOOK_UP_TABLE, look_up_elf};
 pub use open_bug::open_bug;
-pub use queries::random_query;
+pub use queries::{ends_of_rows, ends_of_shares, random_query};
 pub use scatter::scatter_elf;
 pub use shuffle::{SHUFFLED_BYTES, shuffle_elf, shuffled_answer};
 pub use system::{Byte, Delivery, Mixing, Route, Socket, System};
 pub use tally::{TALLIES, tally_elf};
 pub use traffic::TrafficWorld;
+pub use vast::vast_elf;
 
 /// The two files that determine a run.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
-//! Random queries, aimed at a run's real events so that most of them select something.
+//! Random queries, aimed at a run's real events so that most of them select something, and their ends.
 
 use contrail_machine::Event;
-use contrail_query::{Grain, Policy, Query, Range, Selector, Term};
+use contrail_query::{Grain, Policy, Query, Range, Row, RunSet, Selector, Term, canonical_text};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::History;
@@ -16,6 +16,26 @@ pub fn random_query(seed: u64, history: &History) -> Query {
         grain: if random.random_ratio(1, 3) { Grain::Event } else { Grain::Byte },
         ..Query::default()
     }
+}
+
+/// The canonical ends of an ordinary answer's text.
+pub fn ends_of_rows(text: &str) -> String {
+    ends_of(text, |row, [sources, sinks]| {
+        sources.add(&row.sources);
+        sinks.add(&[Range::only(row.sink)]);
+    })
+}
+
+/// The same of rows that each hold some sources if their number is even, and otherwise some sinks.
+pub fn ends_of_shares(text: &str) -> String {
+    ends_of(text, |row, ends| ends[row.sink as usize % 2].add(&row.sources))
+}
+
+fn ends_of(text: &str, add: impl Fn(Row, &mut [RunSet; 2])) -> String {
+    let mut ends = Default::default();
+    text.lines().for_each(|line| add(line.parse().unwrap(), &mut ends));
+    let rows = (0..).zip(ends).map(|(sink, end)| Row { sink, sources: end.into_runs() });
+    canonical_text(&Vec::from_iter(rows.filter(|row| !row.sources.is_empty())))
 }
 
 fn selector(random: &mut StdRng, events: &[Event]) -> Selector {

@@ -187,6 +187,14 @@ impl System {
         self.open(server, "open", client.parse().expect("an address"), address_of(server, 7000))
     }
 
+    /// A connection that is announced as a traffic file may do it: by `verb` and its channel alone.
+    pub fn open_without_addresses(&mut self, service: usize, verb: &str) -> Socket {
+        let channel = self.services[service].next_channel;
+        self.services[service].next_channel += 1;
+        self.append(service, CONTROL_CHANNEL, format!("{verb} {channel}\n").as_bytes());
+        Socket { service, channel }
+    }
+
     /// The client's end, and the server's. `port` is the client's.
     pub fn connect(&mut self, client: usize, server: usize, port: u16) -> [Socket; 2] {
         self.connect_slowly(client, server, port, 0)

@@ -27,23 +27,31 @@ SYSCALL(getrandom, void *bytes, size_t length, unsigned flags) {
     return length;
 }
 
-/* Makes the file at least `size` bytes long. The new bytes before `zeros_end` are zeros. */
-static long extend(struct node *node, int64_t size, int64_t zeros_end) {
+/* After this, `extend` cannot fail, so the host's disk gets no change that the memory would lack.
+ */
+static long reserve(struct node *node, int64_t size) {
     struct buffer *contents = &node->contents;
     if (size > LARGEST_FILE) return -EFBIG;
+    return size <= contents->end || buffer_reserve(contents, size - contents->end) ? 0 : -ENOSPC;
+}
+
+/* Makes the file at least `size` bytes long. The new bytes before `zeros_end` are zeros. */
+static void extend(struct node *node, int64_t size, int64_t zeros_end) {
+    struct buffer *contents = &node->contents;
     node->modified = clock_wall();
-    if (size <= contents->end) return 0;
-    if (!buffer_reserve(contents, size - contents->end)) return -ENOSPC;
+    if (size <= contents->end) return;
     if (zeros_end > contents->end)
         memset(contents->bytes + contents->end, 0, zeros_end - contents->end);
     contents->end = size;
-    return 0;
 }
 
 long node_resize(struct node *node, int64_t size) {
     if (node->kind != NODE_REGULAR || size < 0) return -EINVAL;
-    TRY(extend(node, size, size));
+    TRY(reserve(node, size));
+    TRY(lasting_change(node, "resize", size));
+    extend(node, size, size);
     node->contents.end = size;
+    node->presence = PRESENT;
     if (size == 0) buffer_free(&node->contents);
     return 0;
 }
@@ -61,8 +69,10 @@ static uint32_t output_channel_of(struct node *node) {
 long node_write(struct node *node, const void *bytes, size_t length, int64_t offset) {
     if (offset < 0) return -EINVAL;
     if (node->kind != NODE_REGULAR || length == 0) return length;
-    TRY(extend(node, MIN(offset, LARGEST_FILE) + length, offset));
-    memmove(node->contents.bytes + offset, bytes, length);
-    contrail_send(bytes, length, output_channel_of(node));
-    return length;
+    TRY(reserve(node, MIN(offset, LARGEST_FILE) + length));
+    long written = lasting_write(node, bytes, length, offset, output_channel_of(node));
+    if (written <= 0) return written;
+    extend(node, offset + written, offset);
+    memmove(node->contents.bytes + offset, bytes, written);
+    return written;
 }

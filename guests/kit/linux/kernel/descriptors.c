@@ -19,7 +19,7 @@ void *file_new(size_t size, const struct file_operations *operations, int flags)
     struct file *file = object_new(size);
     file->operations = operations;
     file->references = 1;
-    file->flags = flags & (O_ACCMODE | CHANGEABLE_FLAGS);
+    file->flags = flags & (O_ACCMODE | O_SYNC | CHANGEABLE_FLAGS);
     return file;
 }
 
@@ -97,7 +97,7 @@ SYSCALL(fcntl64, int fd, int command, long argument) {
     case F_GETFL: return file->flags;
     case F_SETFL:
         if (argument & O_ASYNC) return unsupported("O_ASYNC", EINVAL);
-        file->flags = (file->flags & O_ACCMODE) | (argument & CHANGEABLE_FLAGS);
+        file->flags = (file->flags & ~CHANGEABLE_FLAGS) | (argument & CHANGEABLE_FLAGS);
         return 0;
     /* There is no other process to hold a lock. */
     case F_GETLK: ((struct flock *)argument)->l_type = F_UNLCK; return 0;

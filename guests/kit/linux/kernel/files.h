@@ -1,6 +1,7 @@
 /* A file system in the guest's memory. It begins with the files that the recorder was given, each
  * of which is fetched when it is first opened. What the program writes stays here, and is also an
- * output. scratch.c decides where it may write. */
+ * output. scratch.c decides where it may write, and lasting.c passes some changes on to the host.
+ */
 #pragma once
 
 #include "memory.h"
@@ -31,6 +32,8 @@ struct node {
     unsigned permissions;
     /* Whether the program may change it, and make entries in it if it is a folder. */
     bool is_scratch;
+    /* Whether those changes also reach the host's disk. */
+    bool is_lasting;
     int64_t modified;
     struct buffer contents;
     /* 0 until it is first written to. */
@@ -86,6 +89,16 @@ void scratch_add(const char *path);
 long scratch_check_change(const struct node *node);
 long scratch_check_creation(const struct location *location);
 
+/* lasting.c. Each call does nothing, and succeeds, outside the writable paths. */
+void lasting_add(const char *path);
+/* `verb` and `number` are those of the request `change`. */
+long lasting_change(const struct node *node, const char *verb, int64_t number);
+long lasting_create(const struct location *location, enum node_kind kind, unsigned permissions);
+long lasting_move(const struct node *node, const struct location *to);
+/* It also makes the bytes an output, wherever the file is. Gives how many were written. */
+long lasting_write(const struct node *node, const void *bytes, size_t length, int64_t offset,
+                   uint32_t channel);
+
 /* host_files.c */
 void host_file_add(const char *path, uint32_t channel, uint32_t size, int64_t modified);
 /* Waits until the node's contents are in memory. */
@@ -100,6 +113,5 @@ long node_of_descriptor(int fd, struct node **node);
 /* paths.c */
 /* The node's type and permissions, as `stat` gives them. */
 unsigned node_mode(const struct node *node);
-/* Makes a node for the program, which asked for these permissions. */
-struct node *node_create(const struct location *location, enum node_kind kind,
-                         unsigned permissions);
+/* Makes the location's node for the program, which asked for these permissions. */
+long node_create(struct location *location, enum node_kind kind, unsigned permissions);

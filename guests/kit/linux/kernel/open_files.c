@@ -21,10 +21,16 @@ static long read_file(struct file *file, void *bytes, size_t capacity, UNUSED in
     return result;
 }
 
+static long write_at(struct open_file *open, const void *bytes, size_t length, int64_t offset) {
+    long result = node_write(open->node, bytes, length, offset);
+    if (result > 0 && open->file.flags & O_DSYNC) TRY(lasting_change(open->node, "sync", 0));
+    return result;
+}
+
 static long write_file(struct file *file, const void *bytes, size_t length, UNUSED int flags) {
     struct open_file *open = (struct open_file *)file;
     if (file->flags & O_APPEND) open->offset = open->node->contents.end;
-    long result = node_write(open->node, bytes, length, open->offset);
+    long result = write_at(open, bytes, length, open->offset);
     if (result > 0) open->offset += result;
     return result;
 }
@@ -75,12 +81,12 @@ static long open_node(struct node *node, int flags) {
     open->node = node;
     node->references++;
     bool truncates = flags & O_TRUNC && node->kind == NODE_REGULAR;
-    if (truncates && node->presence != FETCHING) node->presence = PRESENT;
-    if (host_file_fetch(node) < 0) {
+    long result = truncates && node->presence != FETCHING ? 0 : host_file_fetch(node);
+    if (result == 0 && truncates) result = node_resize(node, 0);
+    if (result < 0) {
         file_release(&open->file);
-        return -EIO;
+        return result;
     }
-    if (truncates) node_resize(node, 0);
     return descriptor_open(&open->file, flags);
 }
 
@@ -93,10 +99,8 @@ SYSCALL(openat, int base, const char *path, int flags, unsigned permissions) {
     struct node *node = location.node;
     if (!node && !(flags & O_CREAT)) return -ENOENT;
     if (node && flags & O_CREAT && flags & O_EXCL) return -EEXIST;
-    if (!node) {
-        TRY(scratch_check_creation(&location));
-        node = node_create(&location, NODE_REGULAR, permissions);
-    }
+    if (!node) TRY(node_create(&location, NODE_REGULAR, permissions));
+    node = location.node;
     if (node->kind == NODE_FOLDER && flags & (O_WRONLY | O_RDWR)) return -EISDIR;
     if (node->kind != NODE_FOLDER && flags & O_DIRECTORY) return -ENOTDIR;
     if (node->kind == NODE_REGULAR && flags & (O_WRONLY | O_RDWR | O_TRUNC))
@@ -125,7 +129,7 @@ SYSCALL(pread64, int fd, void *bytes, size_t capacity, int64_t offset) {
 SYSCALL(pwrite64, int fd, void *bytes, size_t length, int64_t offset) {
     struct open_file *open;
     TRY(open_file_of(fd, O_RDONLY, &open));
-    return node_write(open->node, bytes, length, offset);
+    return write_at(open, bytes, length, offset);
 }
 
 static long for_each_part(long (*transfer)(int, void *, size_t, int64_t), int fd,
@@ -135,6 +139,7 @@ static long for_each_part(long (*transfer)(int, void *, size_t, int64_t), int fd
         long result = transfer(fd, part->iov_base, part->iov_len, offset + done);
         if (result < 0) return done ? done : result;
         done += result;
+        if ((size_t)result < part->iov_len) break;
     }
     return done;
 }

@@ -15,13 +15,16 @@ unsigned node_mode(const struct node *node) {
     return node->kind == NODE_FOLDER ? S_IFDIR | node->permissions : S_IFCHR | 0666;
 }
 
-struct node *node_create(const struct location *location, enum node_kind kind,
-                         unsigned permissions) {
-    struct node *node = tree_create(location, kind);
-    node->permissions = permissions & PERMISSION_BITS & ~creation_mask;
+long node_create(struct location *location, enum node_kind kind, unsigned permissions) {
+    permissions &= PERMISSION_BITS & ~creation_mask;
+    TRY(scratch_check_creation(location));
+    TRY(lasting_create(location, kind, permissions));
+    struct node *node = location->node = tree_create(location, kind);
+    node->permissions = permissions;
     node->is_scratch = true;
+    node->is_lasting = location->folder->is_lasting;
     node->modified = clock_wall();
-    return node;
+    return 0;
 }
 
 SYSCALL(umask, unsigned mask) {
@@ -77,25 +80,24 @@ SYSCALL(mkdirat, int base, const char *path, unsigned permissions) {
     struct location location;
     TRY(tree_locate_for_creation(base, path, &location));
     if (location.node) return -EEXIST;
-    TRY(scratch_check_creation(&location));
-    node_create(&location, NODE_FOLDER, permissions);
-    return 0;
+    return node_create(&location, NODE_FOLDER, permissions);
 }
 
-static long delete_node(struct node *node, bool should_be_folder) {
+static long check_deletion(struct node *node, bool should_be_folder) {
     TRY(scratch_check_change(node));
     if ((node->kind == NODE_FOLDER) != should_be_folder)
         return should_be_folder ? -ENOTDIR : -EISDIR;
     if (node->first_child) return -ENOTEMPTY;
-    if (node->parent == node) return -EBUSY;
-    tree_delete(node);
-    return 0;
+    return node->parent == node ? -EBUSY : 0;
 }
 
 SYSCALL(unlinkat, int base, const char *path, int flags) {
     struct node *node;
     TRY(tree_find(base, path, &node));
-    return delete_node(node, flags & AT_REMOVEDIR);
+    TRY(check_deletion(node, flags & AT_REMOVEDIR));
+    TRY(lasting_change(node, "remove", node->kind == NODE_FOLDER));
+    tree_delete(node);
+    return 0;
 }
 
 SYSCALL(renameat2, int old_base, const char *old_path, int new_base, const char *new_path,
@@ -112,7 +114,9 @@ SYSCALL(renameat2, int old_base, const char *old_path, int new_base, const char 
         if (above == node) return -EINVAL;
         if (above->parent == above) break;
     }
-    if (to.node) TRY(delete_node(to.node, node->kind == NODE_FOLDER));
+    if (to.node) TRY(check_deletion(to.node, node->kind == NODE_FOLDER));
+    TRY(lasting_move(node, &to));
+    if (to.node) tree_delete(to.node);
     tree_move(node, &to);
     return 0;
 }
@@ -148,6 +152,7 @@ SYSCALL(truncate64, const char *path, int64_t size) {
 SYSCALL(fchmodat, int base, const char *path, unsigned permissions) {
     struct node *node;
     TRY(node_to_change(base, path, &node));
+    TRY(lasting_change(node, "permit", permissions & PERMISSION_BITS));
     node->permissions = permissions & PERMISSION_BITS;
     return 0;
 }
@@ -172,7 +177,10 @@ SYSCALL(fchown, int fd, int user, int group) {
 SYSCALL(utimensat_time64, int base, const char *path, const struct timespec times[2]) {
     struct node *node;
     TRY(node_to_change(base, path, &node));
-    if (!times || times[1].tv_nsec == UTIME_NOW) node->modified = clock_wall();
-    else if (times[1].tv_nsec != UTIME_OMIT) node->modified = nanoseconds_of(&times[1]);
+    if (times && times[1].tv_nsec == UTIME_OMIT) return 0;
+    bool is_now = !times || times[1].tv_nsec == UTIME_NOW;
+    int64_t modified = is_now ? clock_wall() : nanoseconds_of(&times[1]);
+    TRY(lasting_change(node, "touch", modified));
+    node->modified = modified;
     return 0;
 }

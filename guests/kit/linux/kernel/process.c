@@ -30,7 +30,8 @@ ALWAYS(setgroups, -EPERM)
 /* Threads do not come this way. */
 ALWAYS(clone, unsupported("fork", ENOSYS))
 
-/* These have nothing to do where there is no disk, paging, protection or other process. */
+/* These have nothing to do where there is no paging, protection or other process. sync_file_range
+ * promises nothing on Linux either. */
 ALWAYS(fadvise64_64, 0)
 ALWAYS(membarrier, 0)
 ALWAYS(mlock, 0)
@@ -40,19 +41,10 @@ ALWAYS(munlock, 0)
 ALWAYS(munlockall, 0)
 ALWAYS(sched_setaffinity, 0)
 ALWAYS(set_robust_list, 0)
-ALWAYS(sync, 0)
 ALWAYS(sync_file_range, 0)
 
 SYSCALL(exit_group, int code) {
     exit_process(code);
-}
-
-SYSCALL(fsync, int fd) {
-    return file_of(fd) ? 0 : -EBADF;
-}
-
-SYSCALL(fdatasync, int fd) {
-    return __kit_call_fsync(fd);
 }
 
 /* It is only remembered, since no fault reaches a handler. */

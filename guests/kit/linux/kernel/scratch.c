@@ -1,7 +1,7 @@
 /* Decides which files the program may change.
  *
- * No change outlasts the run, so a program must not take one for saved. The file system is
- * therefore read-only, except for /tmp and the paths that the user has declared as scratch. What
+ * A program must not take a change for saved if it ends with the run. The file system is therefore
+ * read-only, except for /tmp and the paths that the user has declared as scratch or writable. What
  * comes from the host is read-only even in /tmp. A run from a traffic file confirms nothing to
  * anybody, so it may change everything. */
 #include <fcntl.h>

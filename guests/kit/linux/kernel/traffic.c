@@ -56,6 +56,16 @@ static uint32_t next_untainted(char **rest) {
     return __kit_untainted(next_number(rest));
 }
 
+long traffic_take_result(void) {
+    char notice[32] = {0}, *rest = notice;
+    machine_recv(notice, sizeof notice - 1);
+    notice[strcspn(notice, "\n")] = '\0';
+    clock_invalidate();
+    bool is_done = strcmp(next_word(&rest), "done") == 0;
+    long number = next_untainted(&rest);
+    return is_done ? number : number > 0 ? -number : -EIO;
+}
+
 static struct endpoint next_endpoint(char **rest) {
     const char *address = next_word(rest);
     return endpoint_parse(address, next_number(rest));
@@ -77,6 +87,8 @@ static void obey_setup(const char *verb, char *rest) {
         host_file_add(rest, channel, size, modified);
     } else if (strcmp(verb, "scratch") == 0) {
         scratch_add(rest);
+    } else if (strcmp(verb, "writable") == 0) {
+        lasting_add(rest);
     } else if (strcmp(verb, "run") == 0) {
         is_in_setup = false;
     }

@@ -20,6 +20,8 @@ extern unsigned traffic_intakes;
 /* Greets the recorder, and takes in the arguments, the environment and the list of files. */
 void traffic_start(void);
 __attribute__((format(printf, 1, 2))) void traffic_request(const char *format, ...);
+/* Gives the count or the error of the `change` just requested, whose notice passes all others. */
+long traffic_take_result(void);
 /* Takes in one message, or waits until a timer expires. */
 void traffic_wait(void);
 /* Takes in what has come, without waiting. */

@@ -43,7 +43,8 @@ static long walk(int base, const char *path, enum missing_folder if_missing,
         path += strspn(path, "/");
         if (!*path) return 0;
         if (location->node) continue;
-        if (if_missing == FAIL) return -ENOENT;
+        /* All that a writable folder has on the host is known. */
+        if (if_missing == FAIL || folder->is_lasting) return -ENOENT;
         if (if_missing == MAKE_FOR_PROGRAM) TRY(scratch_check_creation(location));
         location->node = tree_create(location, NODE_FOLDER);
         location->node->is_scratch = if_missing == MAKE_FOR_PROGRAM;
@@ -110,6 +111,7 @@ void tree_move(struct node *node, const struct location *to) {
 void tree_delete(struct node *node) {
     UNLINK(node->parent->first_child, node, next_sibling);
     node->parent = NULL;
+    node->is_lasting = false;
     node_release(node);
 }
 

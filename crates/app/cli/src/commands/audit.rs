@@ -12,14 +12,17 @@ const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
 const NANOSECONDS_MIN: u64 = 100_000_000_000_000_000;
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Example:
+  contrail audit --recording morning --since 2026-03-02T06:00:00Z")]
 pub(crate) struct Arguments {
-    /// Only from this time on, such as 2026-03-02T06:00:00Z
+    /// List only entries from this time on, such as 2026-03-02T06:00:00Z
     #[arg(long, value_parser = real_time)]
     since: Option<Time>,
+    /// List only this user's entries
     #[arg(long)]
     user: Option<String>,
-    /// Its ID, or unless it has been deleted the start of that, or its name. All lengths of a run
-    /// count as one recording
+    /// List only entries about this recording, in any of its snapshots. Give a name, an ID or a
+    /// prefix of an ID. A deleted recording needs its whole ID
     #[arg(long)]
     recording: Option<String>,
     /// Print one JSON object for each entry
@@ -32,7 +35,7 @@ pub(crate) struct Arguments {
 fn real_time(text: &str) -> Result<Time, String> {
     match values::time(text).map_err(|error| error.to_string())? {
         Time(1..NANOSECONDS_MIN) => {
-            Err("that is before 1973; a count must be one of nanoseconds".into())
+            Err("that time is before 1973; a plain number must count nanoseconds since 1970".into())
         }
         time => Ok(time),
     }

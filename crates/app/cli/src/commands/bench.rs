@@ -42,7 +42,7 @@ pub(crate) struct Arguments {
     /// The query to time [default: the sources of the last eight outputs]
     #[arg(long, value_name = "QUERY.json")]
     spec: Option<std::path::PathBuf>,
-    /// Time only this
+    /// Time only one of the three
     #[arg(long)]
     only: Option<Way>,
     /// Print one JSON object

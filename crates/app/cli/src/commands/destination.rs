@@ -24,7 +24,7 @@ use super::info;
 use crate::{
     cluster::{self, Cluster},
     exit::Status,
-    output,
+    help, output,
     preparation::{Preparation, Preparations},
     progress::{self, say_later},
     pulse::Pulse,
@@ -40,19 +40,21 @@ const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(5);
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("place").args(["out", "upload"]).required(true))]
 pub(crate) struct Destination {
-    /// The folder to put the recording in
+    /// Save the recording in this folder
     #[arg(long, value_name = "REC")]
     out: Option<PathBuf>,
-    /// Save it on the cluster under this name, and print its ID
+    /// Save the recording on the cluster under this name, and print its ID
     #[arg(long, value_name = "NAME")]
     upload: Option<String>,
-    /// Label it on the cluster, as in --label service=routing; may be repeated
+    /// Label the recording on the cluster, as in --label service=routing; may be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = values::label, conflicts_with = "out")]
+    #[arg(help_heading = help::SAVING)]
     labels: Vec<(String, String)>,
     #[command(flatten)]
     cluster: Cluster,
     /// Describe the recording as one JSON object
     #[arg(long)]
+    #[arg(help_heading = help::SAVING)]
     json: bool,
 }
 

@@ -1,22 +1,26 @@
 //! `contrail events`
 
-use std::iter::Peekable;
+use std::{iter::Peekable, sync::Arc};
 
 use anyhow::{anyhow, ensure};
 use contrail_api::{EventSearch, Gaps, KeptFrom, RecordingFilter, absent_names, unix_nanoseconds};
 use contrail_machine::Event;
-use contrail_query::{Range, RunSet, Term};
+use contrail_query::{Range, RunSet, Selector, Term};
 use contrail_recording::{Ending, EventBytes, Hit, Legend, Needle, Outline, Recording, Side};
 use contrail_views::{EventFilter, Fit};
+use futures::{StreamExt, stream};
 use serde::Serialize;
 use serde_json::{Value, json};
+use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     exit::{ClosedPipe, bad_input},
-    finding::{Hits, Home},
+    finding::{Hits, Home, request_within},
     found::check_peers_known,
-    listing::{Entry, Filter, Search, Style},
-    many::{Labels, Run},
+    help,
+    listing::{Entry, Filter, Search, Style, say_if_without_peers},
+    many::{Labels, REQUESTS_AT_ONCE, Run},
     output, progress,
     target::Target,
     values,
@@ -25,11 +29,17 @@ use crate::{
 
 /// A cut between [`windows`] may make a search read this part of its bytes twice.
 const REREAD_DIVISOR: u64 = 16;
+/// A search of many runs goes to up to so many nodes.
+const LANES: usize = 8;
+/// What follows a request is sought for so long.
+const REPLY_NANOSECONDS_MAX: u64 = 60_000_000_000;
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = "A REC with a `*` means every such recording.\n\nExamples:\n  \
+#[command(
+    after_help = "A `*` in REC searches every recording whose name matches.\n\nExamples:\n  \
                         contrail events day.rec --outputs --contains 'ETA -'\n  \
-                        contrail events 'shop-*' --outputs --contains sk_live_ --from 2026-03-02")]
+                        contrail events 'shop-*' --outputs --contains sk_live_ --from 2026-03-02"
+)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
@@ -42,16 +52,16 @@ pub(crate) struct Arguments {
     #[arg(num_args = 0..=1, default_missing_value = "0-")]
     outputs: Option<Range>,
     #[command(flatten)]
-    labels: Labels,
-    /// With a pattern: fail unless a recording of each of these names is among those that are searched
-    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
-    expect: Vec<String>,
-    #[command(flatten)]
     search: Search,
     #[command(flatten)]
     filter: Filter,
     #[command(flatten)]
     style: Style,
+    #[command(flatten, next_help_heading = help::MANY_RECORDINGS)]
+    labels: Labels,
+    /// Fail unless recordings with all of these names are among those searched
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    expect: Vec<String>,
 }
 
 /// What is left of one side's events.
@@ -86,7 +96,7 @@ struct Printer {
     listed: usize,
     /// An event was found beyond the limit.
     more: bool,
-    /// How many were passed over since their peers have expired.
+    /// How many were passed over since their peers are not known.
     unknown_peers: u64,
 }
 
@@ -121,7 +131,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let filter = RecordingFilter::of_runs(Some(target.as_typed()), labels.joined(), from, to);
         let filter = filter.map_err(|problem| bad_input(anyhow!(problem)))?;
         let (runs, now) = target.runs(&labels, &filter).await?;
-        return search_many(&runs, &expect, until(now, filter.times()), &wanted, printer).await;
+        return search_many(&runs, &expect, until(now, filter.times()), wanted.into(), printer)
+            .await;
     }
     labels.expect_none()?;
     if !expect.is_empty() {
@@ -163,23 +174,31 @@ async fn search_many(
     runs: &[Run],
     expected: &[String],
     times: Range,
-    wanted: &Wanted,
+    wanted: Arc<Wanted>,
     mut printer: Printer,
 ) -> anyhow::Result<()> {
-    let mut outcomes = Vec::new();
+    let (mut outcomes, mut lanes) = (Vec::new(), Vec::new());
+    let looks = runs.iter().enumerate().map(|(number, run)| {
+        let (run, wanted) = (run.on_lane(&mut lanes, number % LANES), wanted.clone());
+        AbortOnDropHandle::new(tokio::spawn(async move { find_nothing(run?, times, wanted).await }))
+    });
+    let mut looks = stream::iter(looks).buffered(REQUESTS_AT_ONCE);
     printer.begin()?;
     for run in runs {
         let mut outcome = Searched { name: run.name(), ..Searched::default() };
         let earlier_unknown_peers = printer.unknown_peers;
         let mut search = async || {
+            if let Some(Ok(Some((empty, notes)))) = looks.next().await {
+                say_notes(&notes, Some(&empty.name));
+                outcome = empty;
+                return Ok(());
+            }
             let (recording, span) = run.open(times.last).await?;
-            outcome.gaps = span.gaps_in(times);
-            outcome.unfinished = recording.facts().end == Ending::CutShort;
-            outcome.kept_from = KeptFrom::of(recording.start());
+            outcome = Searched::of(run, &recording, span.gaps_in(times));
             let term = wanted.filter.term(&recording).await?;
-            printer.list(&recording, &run.home(), Some(&outcome.name), term, wanted)
+            printer.list(&recording, &run.home(), Some(&outcome.name), term, &wanted)
         };
-        if outcomes.iter().all(|earlier: &Searched| earlier.searched || earlier.error.is_some()) {
+        if outcomes.last().is_none_or(|last: &Searched| last.searched || last.error.is_some()) {
             match search().await {
                 Ok(()) => outcome.searched = !printer.more,
                 Err(error) if error.is::<ClosedPipe>() => return Err(error),
@@ -210,7 +229,7 @@ async fn search_many(
     check_peers_known(printer.unknown_peers)?;
     ensure!(
         absent.is_empty(),
-        "these are expected, but are not among the recordings that fit: {}",
+        "these expected recordings were not found among those that match: {}",
         absent.join(", ")
     );
     ensure!(
@@ -218,6 +237,52 @@ async fn search_many(
         "some runs lack a part of the wanted time; ask again later, or leave it out with --from or --to"
     );
     Ok(())
+}
+
+/// Most of many runs have nothing that fits, and the nodes can show that side by side. Gives the run's outcome
+/// and [notes](crate::opaque::notes) if so. In any other case the run is searched in its turn.
+async fn find_nothing(
+    run: Run,
+    times: Range,
+    wanted: Arc<Wanted>,
+) -> Option<(Searched, Vec<String>)> {
+    let Home::Cluster(client) = run.home() else { return None };
+    if wanted.search.needle.is_everywhere() {
+        return None;
+    }
+    let (recording, span) = run.open(times.last).await.ok()?;
+    let term = wanted.filter.term(&recording).await.ok()?;
+    let sides = Vec::from_iter(wanted.sides.iter().filter_map(|&(side, it)| it.map(|_| side)));
+    let mut request = request_within(&sides, term, wanted.request.clone());
+    loop {
+        let page = client.search_events(recording.id(), &request).await.ok()?;
+        if !page.events.is_empty() || page.unknown_peers.0 > 0 {
+            return None;
+        }
+        let Some(next) = page.next else { break };
+        request.start = Some(next);
+    }
+    let outcome = Searched::of(&run, &recording, span.gaps_in(times));
+    let notes = spawn_blocking(move || crate::opaque::notes(&recording, term)).await.ok()?;
+    Some((outcome, notes.unwrap_or_default()))
+}
+
+fn say_notes(notes: &[String], name: Option<&str>) {
+    for note in notes {
+        say!("In {}, {note}.", output::escaped(name.unwrap_or("this run")));
+    }
+}
+
+impl Searched {
+    fn of(run: &Run, recording: &Recording, gaps: Gaps) -> Searched {
+        Searched {
+            name: run.name(),
+            gaps,
+            unfinished: recording.facts().end == Ending::CutShort,
+            kept_from: KeptFrom::of(recording.start()),
+            ..Searched::default()
+        }
+    }
 }
 
 impl Printer {
@@ -245,11 +310,11 @@ impl Printer {
         let blocks = wanted.sides.iter().flat_map(|&(side, _)| recording.outlines(side));
         let (mut windows, mut queues) =
             (windows(&Vec::from_iter(blocks), term.time).into_iter(), Vec::new());
-        let mut legend = Legend::new(recording);
+        let (mut legend, listed_before) = (Legend::new(recording), self.listed);
         let bar = progress::bar("searching", Some(recording.facts().instructions.0));
         loop {
             let Some((queue, (hit, fit))) = earliest(&mut queues)? else {
-                let Some(window) = windows.next() else { return Ok(()) };
+                let Some(window) = windows.next() else { break };
                 queues = queues_within(window);
                 continue;
             };
@@ -271,7 +336,17 @@ impl Printer {
             let earlier_parts = split.iter().map(|part| entry(part.event, Some(part.offsets)));
             let earlier_parts = earlier_parts.collect::<Result<_, _>>()?;
             self.print(&Listed { earlier_parts, entry: entry(event, last_part)? })?;
+            if !self.style.json && !wanted.search.needle.is_everywhere() {
+                print_what_follows(recording, &mut legend, queue.side, &event)?;
+            }
         }
+        drop(bar);
+        say_if_without_peers(&wanted.search, recording, name)?;
+        if self.listed == listed_before && !wanted.search.needle.is_everywhere() {
+            // The search itself has succeeded, so a hint that cannot be had is left out.
+            say_notes(&crate::opaque::notes(recording, term).unwrap_or_default(), name);
+        }
+        Ok(())
     }
 
     fn print(&mut self, found: &Listed) -> anyhow::Result<()> {
@@ -299,6 +374,38 @@ impl Printer {
             (false, false, _) => Ok(()),
         }
     }
+}
+
+/// A request that has a trace ID is easy to find, and its reply seldom has that.
+fn print_what_follows(
+    recording: &Recording,
+    legend: &mut Legend,
+    side: Side,
+    event: &Event,
+) -> anyhow::Result<()> {
+    let other = match (side, legend.opening(side, event)?.map(|it| it.dialled)) {
+        (Side::Inputs, Some(false)) => Side::Outputs,
+        (Side::Outputs, Some(true)) => Side::Inputs,
+        _ => return Ok(()),
+    };
+    let time =
+        Range { first: event.time.0, last: event.time.0.saturating_add(REPLY_NANOSECONDS_MAX) };
+    let term = Term { time, channels: Range::only(event.channel.0.into()), ..Term::EVERYTHING };
+    let mut later = recording.events(other, &Selector { terms: vec![term] });
+    let is_earlier = |next: &Event| next.instruction < event.instruction;
+    let Some(next) = later.find(|next| !next.as_ref().is_ok_and(is_earlier)).transpose()? else {
+        return Ok(());
+    };
+    let bytes = recording.event_bytes(other).read(next.position, next.len.min(200))?.to_vec();
+    let entry = Entry {
+        side: other,
+        event: next,
+        bytes,
+        marked: Vec::new(),
+        channel_info: None,
+        recording_name: None,
+    };
+    output::line(format!("    the next {other} on its connection is {}", entry.in_brief()))
 }
 
 impl Queue {

@@ -38,10 +38,10 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct Arguments {
     /// The query's ID
     query: String,
-    /// How many ranges to read at once; each counts in your share as a query does
+    /// Read this many ranges at once. Each counts as one query against your share of the cluster
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     jobs: u32,
-    /// How many ranges to divide the answer into [default: twice --jobs]. Shards have 16 each, and this only cuts those further
+    /// Divide the answer into this many ranges. With --shard, each share has at least 16 [default: twice --jobs]
     #[arg(long, value_name = "N")]
     ranges: Option<u32>,
     /// Read only the Ith of N shares of the answer
@@ -50,7 +50,7 @@ pub(crate) struct Arguments {
     /// Write a file for each range into this folder; without it the rows are only counted and hashed
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// How to write each file
+    /// The files' format
     #[arg(long, default_value = "canonical", requires = "out")]
     format: Format,
     /// Print one JSON object, with each range's rows, bytes and SHA-256

@@ -1,7 +1,7 @@
 //! `contrail explain`
 
 use contrail_api::{
-    Big, Explanation, ExplanationRequest, POLICY_FOR_PEOPLE, PolicyNote, not_followed,
+    Big, Cut, Explanation, ExplanationRequest, POLICY_FOR_PEOPLE, PolicyNote, not_followed,
 };
 use contrail_client::Client;
 use contrail_engine::Engine;
@@ -32,18 +32,18 @@ use crate::{
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
-    /// The input's number, and perhaps the offset of a byte [default: its first that flows]
+    /// Start at this input, or at one byte of it [default offset: the first that reaches the output]
     #[arg(long, value_name = "N[:OFFSET]", value_parser = values::event_byte)]
     #[arg(required_unless_present = "input_position", conflicts_with = "input_position")]
     input: Option<Term>,
-    /// The output's number, and perhaps the offset of a byte [default: its first that is reached]
+    /// End at this output, or at one byte of it [default offset: the first that the input reaches]
     #[arg(long, value_name = "N[:OFFSET]", value_parser = values::event_byte)]
     #[arg(required_unless_present = "output_position", conflicts_with = "output_position")]
     output: Option<Term>,
-    /// The input byte, by its position among the bytes of all inputs
+    /// In place of --input: the position of a byte among all input bytes
     #[arg(long, value_name = "P", value_parser = values::count)]
     input_position: Option<u64>,
-    /// The output byte, by its position among the bytes of all outputs
+    /// In place of --output: the position of a byte among all output bytes
     #[arg(long, value_name = "Q", value_parser = values::count)]
     output_position: Option<u64>,
     #[arg(long, value_parser = values::policy)]
@@ -55,7 +55,7 @@ pub(crate) struct Arguments {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    #[command(flatten, next_help_heading = "On this machine")]
+    #[command(flatten)]
     resources: Resources,
 }
 
@@ -65,6 +65,8 @@ enum Venue {
     Here(Engine),
 }
 
+/// A flow under `index` can be dense, so a longer one is looked for only if the user asks.
+const CUT_SEARCH_INSTRUCTIONS_MAX: u64 = 1 << 28;
 /// The API writes these as strings, for JavaScript's sake. Scripts get numbers.
 const COUNTS: [&str; 4] = ["instruction", "last_instruction", "count", "instructions_traced"];
 
@@ -85,9 +87,14 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             target.graph_store(&recording),
         )?),
     };
-    let explanation = match venue.choose(&recording, [&mut input, &mut output], policy).await? {
-        Some(request) => venue.explain(&recording, request).await?,
-        None => Explanation::no_flow(PolicyNote::of(policy, &recording)),
+    let explanation = venue.find_path(&recording, [&mut input, &mut output], policy).await?;
+    let span = output.event.instruction.0.checked_sub(input.event.instruction.0);
+    let may_be_cut = !explanation.flows && policy == Policy::Table && !arguments.json;
+    let cuts = match span.filter(|_| may_be_cut) {
+        Some(..=CUT_SEARCH_INSTRUCTIONS_MAX) => {
+            Some(venue.find_cuts(&recording, [input.clone(), output.clone()]).await)
+        }
+        _ => None,
     };
     if let Venue::Here(engine) = &venue {
         engine.clone().shut_down().await;
@@ -100,16 +107,27 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let verdict = if explanation.flows {
         let steps = counted(explanation.steps.len() as u64, "step");
         let story = story::tell(&explanation.steps, arguments.assembly);
+        let cuts = Some(&explanation.cuts).filter(|cuts| !cuts.is_empty());
         format!(
-            "It flows under policy {policy}, in {steps}:\n\n{story}\n\n{}",
+            "It flows under policy {policy}, in {steps}:\n\n{story}\n\n{}{}",
+            cuts.map_or(String::new(), |cuts| story::tell_cuts(cuts) + "\n"),
             not_followed(policy)
         )
-    } else if output.event.instruction < input.event.instruction {
+    } else if span.is_none() {
         "No flow: the output was sent before the input arrived.".into()
     } else {
         let (rec, number) = (target.as_typed(), output.event.number);
         let next =
             format!("`contrail why {rec} --output {number}` shows the decisions that led to it.");
+        let next = match cuts {
+            Some(Ok(cuts)) if cuts.is_empty() => format!("No look-up has cut it.\n{next}"),
+            Some(Ok(cuts)) => story::tell_cuts(&cuts),
+            Some(Err(error)) => format!("The search for a look-up has failed: {error:#}.\n{next}"),
+            None if may_be_cut => {
+                format!("With --policy index, this names any look-up that has cut it.\n{next}")
+            }
+            None => next,
+        };
         format!("No flow under policy {policy}.\n{}", advice::after_nothing(policy, &next))
     };
     let (style, room) = (Style::default(), resources.room_for_an_event());
@@ -141,6 +159,27 @@ fn named(
 }
 
 impl Venue {
+    async fn find_path(
+        &self,
+        recording: &Recording,
+        ends: [&mut Marked; 2],
+        policy: Policy,
+    ) -> anyhow::Result<Explanation> {
+        match self.choose(recording, ends, policy).await? {
+            Some(request) => self.explain(recording, request).await,
+            None => Ok(Explanation::no_flow(PolicyNote::of(policy, recording))),
+        }
+    }
+
+    /// For two ends that have no flow under `table`. It finds none if `index` has no flow either.
+    async fn find_cuts(
+        &self,
+        recording: &Recording,
+        mut ends: [Marked; 2],
+    ) -> anyhow::Result<Vec<Cut>> {
+        Ok(self.find_path(recording, ends.each_mut(), Policy::Index).await?.cuts)
+    }
+
     /// Marks a byte in each event that has none marked. `None` if no choice has a flow.
     async fn choose(
         &self,

@@ -15,11 +15,11 @@ use crate::{
 pub(crate) struct Arguments {
     /// The ID of the query that `sources --across` or `sinks --across` has saved
     query: String,
-    #[command(flatten)]
-    sift: Sift,
     /// Also list the events by which the flow went from one service to the next
     #[arg(long)]
     crossings: bool,
+    #[command(flatten)]
+    sift: Sift,
     #[command(flatten)]
     style: Style,
     #[command(flatten)]

@@ -13,32 +13,37 @@ use super::destination::{Destination, Run};
 use crate::{
     exit::bad_input,
     files::{Draft, NewFolders, writing},
-    incident_folder, progress, values,
+    help, incident_folder, progress, values,
 };
 
 /// Moving the bar reads the clock, which is too slow to do for every message.
 const INSTRUCTIONS_PER_TICK: u64 = 1 << 20;
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Example:
+  contrail generate routing --instructions 1e9 --out morning")]
 pub(crate) struct Arguments {
     /// The built-in guest to run
     #[arg(value_name = "NAME", value_parser = guest_parser())]
     guest: Guest,
-    /// How long the run is. It spans six hours of its own time whatever the length
+    /// Run this many instructions. The simulated clock always spans six hours
     #[arg(long, value_name = "N", value_parser = values::count, default_value = "1e9")]
     instructions: u64,
-    /// The same seed gives the same recording
+    /// Seed the generated traffic. The same seed gives the same recording
     #[arg(long, value_name = "N", value_parser = values::count, default_value = "7")]
     seed: u64,
-    /// A number of instructions, or a span of time [default: 30s, or less often below 1e11]
+    /// Take a checkpoint every N instructions, or at an interval [default: 30s, or less often below 1e11]
     #[arg(long, value_name = "N", value_parser = values::cadence)]
+    #[arg(help_heading = help::SAVING)]
     checkpoint_every: Option<Cadence>,
-    /// Save each planted incident here: its story as NAME.txt, a query about its symptom as
+    /// Save each planted bug here: its story as NAME.txt, a query about its symptom as
     /// NAME.query.json, and that query's exact answer as NAME.answer
     #[arg(long, value_name = "FOLDER")]
+    #[arg(help_heading = help::SAVING)]
     incidents: Option<PathBuf>,
     /// Also save the run's traffic file
     #[arg(long, value_name = "FILE")]
+    #[arg(help_heading = help::SAVING)]
     traffic_out: Option<PathBuf>,
     #[command(flatten)]
     destination: Destination,

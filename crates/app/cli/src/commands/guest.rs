@@ -14,7 +14,7 @@ pub(crate) struct Arguments {
     /// The built-in guest
     #[arg(value_name = "NAME", value_parser = guest_parser())]
     guest: Guest,
-    /// Where to put its ELF file, with symbols and debug information
+    /// Write the guest's ELF file here, with symbols and debug information
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use contrail_api::{ErrorCode, Follower, Graph, GraphState};
+use contrail_api::{ErrorCode, Follower, Graph, GraphState, POLICY_FOR_PEOPLE};
 use contrail_client::Client;
 use contrail_engine::{Engine, QueryId};
 use contrail_node::describe_graph;
@@ -23,14 +23,16 @@ use crate::{
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Example:
+  contrail link day.rec")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
-    /// The graph serves the queries under this policy. `sources`, `sinks`, `explain` and the page ask
-    /// under `table`, and a query file that names no policy under `data` [default: data]
+    /// Build the graph for this policy. `sources`, `sinks`, `explain` and the web page default to
+    /// `table`, and a query file to `data` [default: table]
     #[arg(long, value_parser = values::policy)]
     policy: Option<Policy>,
-    /// First delete the graph that is there, or the verdict that it is too large
+    /// Build the graph again, even if it exists or was found too large to keep
     // Turn it on when a graph is damaged, or its verdict may be wrong: one `too_large` came of a
     // neighbour's use of the disk, and barred linking until it was deleted
     // (`journal/tenth-size.md`). It gains only that, which was not measured. Off by default, since
@@ -46,14 +48,14 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { target, policy, again, json, resources } = arguments;
-    // `docs/spec/cli.md` fixes the default, and linking a second policy would double the wait.
+    // Linking a second policy would double the wait.
     let policy = policy.unwrap_or_else(|| {
         let rec = target.as_typed();
         say!(
-            "linking under `data`, for query files. `sources`, `sinks`, `explain` and the page ask \
-             under `table`: for those, run `contrail link {rec} --policy table`"
+            "linking under `{POLICY_FOR_PEOPLE}`, for the commands and the page. For query files that \
+             name no policy, run `contrail link {rec} --policy data`"
         );
-        Policy::Data
+        POLICY_FOR_PEOPLE
     });
     let graph = match target.on_cluster().await? {
         Some((client, id)) => {

@@ -9,9 +9,11 @@ mod events;
 mod expand;
 mod explain;
 mod flow;
+pub(crate) mod gdb;
 mod generate;
 mod guest;
 mod info;
+mod leaks;
 mod link;
 mod login;
 mod node;
@@ -21,42 +23,51 @@ mod query;
 mod record;
 mod recordings;
 mod replay;
+pub(crate) mod rerun;
+mod share;
 mod sinks;
 mod sources;
 mod token;
 mod transfer;
 mod ui;
+mod watch;
 mod why;
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
-    /// Run a guest on a traffic file or on live connections, and record the run
+    /// Record a program as it serves live connections or reads a traffic file
     Record(record::Arguments),
-    /// Record a built-in guest, for any number of instructions
+    /// Record a built-in example program, for any number of instructions
     Generate(generate::Arguments),
-    /// Save a built-in guest as an ELF file
+    /// Save a built-in example program as an ELF file
     Guest(guest::Arguments),
     /// Describe a recording
     Info(info::Arguments),
     /// List a recording's inputs and outputs, by time, channel or content
     Events(events::Arguments),
-    /// Which inputs influenced this output, this variable, or the crash?
+    /// Find the inputs that influenced an output, a variable or a crash
     Sources(sources::Arguments),
-    /// Which outputs did this input touch?
+    /// Find the outputs that an input influenced
     Sinks(sinks::Arguments),
-    /// Why this reply? Show the decisions before it, and the earlier inputs that they read
+    /// Find secrets that went from one customer's input to another customer's output
+    Leaks(leaks::Arguments),
+    /// Show the branches that led to a reply or a crash, and the inputs that they read
     Why(why::Arguments),
-    /// How did this input reach that output? Show the instructions that carried it
+    /// Show the source lines and instructions that carried an input to an output
     Explain(explain::Arguments),
+    /// Let gdb step through a recording, forward and in reverse
+    Gdb(gdb::Arguments),
+    /// Test a fix: run the recorded inputs against a new build or with a change, and compare the replies
+    Rerun(rerun::Arguments),
     /// Answer a query that is written as JSON
     Query(query::Arguments),
-    /// Replay a recording once into a linked graph, from which queries are answered with no replay
+    /// Build a recording's linked graph, an index that answers later queries without a replay
     Link(link::Arguments),
     /// Explore a recording in a web browser, on this machine
     Ui(ui::Arguments),
     /// Run a whole recording again, and check that nothing in it is damaged
     Replay(replay::Arguments),
-    /// Time plain replay, the oracle and the engine, and each phase of a query
+    /// Time a query on the parallel engine, against a plain replay and the sequential pass
     Bench(bench::Arguments),
     /// Save a recording on a cluster, and print its ID; run it again to resume
     Upload(transfer::Upload),
@@ -68,11 +79,11 @@ pub(crate) enum Command {
     Submit(queries::Submit),
     /// Show a query's state and progress
     Status(queries::OneQuery),
-    /// Print a query's answer as it becomes final, to its end
+    /// Print a query's answer as it is computed, and wait for its end
     Results(queries::Results),
-    /// Print the flow of a query that went across services
+    /// Print the saved result of `sources --across` or `sinks --across`
     Flow(flow::Arguments),
-    /// Read every row of a large answer once, in ranges side by side; count them, or write files
+    /// Read a large answer in parallel, and count its rows or write them to files
     Expand(expand::Arguments),
     /// Print a trace of a query's tasks, which Perfetto opens
     Trace(queries::OneQuery),
@@ -80,13 +91,15 @@ pub(crate) enum Command {
     Cancel(queries::OneQuery),
     /// List a cluster's queries, the newest first
     Queries(queries::List),
+    /// Check a live service for leaks continuously, and list the alerts
+    Watch(watch::Arguments),
     /// List a cluster's nodes
     Nodes(nodes::Arguments),
     /// Sign on through your company's provider, and keep the token in your client.toml
     Login(login::Arguments),
     /// Revoke the token that `login` got
     Logout(login::Arguments),
-    /// List who read and asked what; for administrators
+    /// List the audit log, which says who read and asked what (administrators only)
     Audit(audit::Arguments),
     /// Issue, list and revoke users' tokens
     Token(token::Arguments),
@@ -94,7 +107,7 @@ pub(crate) enum Command {
     Cluster(cluster::Arguments),
     /// Run one node of a cluster, until it is told to stop
     Node(node::Arguments),
-    /// Print a script that teaches a shell to complete these commands
+    /// Print a shell completion script
     Completions(completions::Arguments),
 }
 
@@ -108,8 +121,11 @@ impl Command {
             Command::Events(arguments) => events::run(arguments).await,
             Command::Sources(arguments) => sources::run(arguments).await,
             Command::Sinks(arguments) => sinks::run(arguments).await,
+            Command::Leaks(arguments) => leaks::run(arguments).await,
             Command::Why(arguments) => why::run(arguments).await,
             Command::Explain(arguments) => explain::run(arguments).await,
+            Command::Gdb(arguments) => gdb::run(arguments).await,
+            Command::Rerun(arguments) => rerun::run(arguments).await,
             Command::Query(arguments) => query::run(arguments).await,
             Command::Link(arguments) => link::run(arguments).await,
             Command::Trace(arguments) => queries::trace(arguments).await,
@@ -126,6 +142,7 @@ impl Command {
             Command::Expand(arguments) => expand::run(arguments).await,
             Command::Cancel(arguments) => queries::cancel(arguments).await,
             Command::Queries(arguments) => queries::list(arguments).await,
+            Command::Watch(arguments) => watch::run(arguments).await,
             Command::Nodes(arguments) => nodes::run(arguments).await,
             Command::Login(arguments) => login::login(arguments).await,
             Command::Logout(arguments) => login::logout(arguments).await,

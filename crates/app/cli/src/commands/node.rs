@@ -12,19 +12,19 @@ use crate::exit::bad_input;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
-    /// The node's settings, as docs/operators/operating.md describes them
+    /// The node's settings file, which docs/operators/settings.md describes
     #[arg(long, value_name = "FILE")]
     settings: PathBuf,
-    /// This node's name, if the settings are a pool's
+    /// This node's name, if a pool of nodes shares the settings
     #[arg(long)]
     name: Option<String>,
-    /// This node's address, if the settings are those of a pool with a `network`
+    /// This node's address, if the pool's settings give a `network`
     #[arg(long, value_name = "IP")]
     address: Option<Ipv4Addr>,
-    /// In place of the settings' `cores`, for what a cluster manager has granted
+    /// Override the setting `cores`, for example with what a cluster manager has granted
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     cores: Option<u32>,
-    /// In place of the settings' `memory`
+    /// Override the setting `memory`
     #[arg(long)]
     memory: Option<ByteSize>,
     /// Which messages to log, such as "debug" or "info,contrail_scheduler=debug"

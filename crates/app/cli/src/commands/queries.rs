@@ -10,19 +10,23 @@ use contrail_recording::{Recording, RecordingId};
 
 use super::query::Spec;
 use crate::{
-    advice, cluster, cluster::Cluster, output, printer::Form, remote, table::Events, words,
+    advice, cluster, cluster::Cluster, output, printer::Form, question, remote, table::Events,
+    words,
 };
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  ID=$(contrail submit shop --spec query.json)
+  contrail results $ID")]
 pub(crate) struct Submit {
-    /// The recording's ID, the start of that, or its name
+    /// The recording's name, its ID or a prefix of its ID
     recording: String,
     #[command(flatten)]
     spec: Spec,
-    /// Any text; submitting again with the same one prints the same query's ID
+    /// Make retries safe: submitting again with the same text prints the same query's ID
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
-    /// Replay the recording even if it is linked
+    /// Ignore the linked graph and replay the recording
     // As `Local::cold`, which has the figures: turn it on to check a linked answer
     // (`journal/one-benchmark-program.md`). It gains only that, and is off since a replay is
     // slower.
@@ -47,6 +51,9 @@ pub(crate) struct OneQuery {
 }
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  contrail results $ID
+  contrail results $ID --format csv --with-events --out answer.csv")]
 pub(crate) struct Results {
     /// The query's ID
     query: String,
@@ -64,16 +71,16 @@ pub(crate) struct Results {
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct List {
-    /// Only this user's
+    /// List only this user's queries
     #[arg(long)]
     user: Option<String>,
-    /// Only those that are still running
+    /// List only those that are still running
     #[arg(long)]
     running: bool,
-    /// List links in place of queries
+    /// List the jobs of `contrail link` in place of queries
     #[arg(long)]
     links: bool,
-    /// How many to list at most
+    /// List at most this many
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: usize,
     /// Print one JSON object
@@ -129,7 +136,7 @@ pub(crate) async fn results(
     if form.with_events {
         let id = status.recording.parse().map_err(anyhow::Error::msg)?;
         let recording = Recording::open(client.recording_store(id)).await?;
-        events = Some(Events::new(recording, &asked));
+        events = Some(Events::new(recording, &asked)?);
     }
     let mut printer = form.printer(&PolicyNote::new(asked.policy, status.kept_from), events)?;
     let range = SinkRange { after: after.map(Big), through: through.map(Big) };
@@ -163,13 +170,22 @@ pub(crate) async fn list(
     if json {
         return output::json(&Listed { page: QueryPage { queries, next: None }, more });
     }
-    let line = |[id, submitted, state, recording, user]: [&str; 5]| {
-        output::line(format!("{id:32}  {submitted:19.19}  {state:9}  {recording:12.12}  {user}"))
+    let line = |[id, submitted, state, recording, user, asked]: [&str; 6]| {
+        output::line(format!(
+            "{id:32}  {submitted:19.19}  {state:9}  {recording:12.12}  {user:13}  {asked}"
+        ))
     };
-    line(["ID", "SUBMITTED (UTC)", "STATE", "RECORDING", "USER"])?;
+    line(["ID", "SUBMITTED (UTC)", "STATE", "RECORDING", "USER", "ASKED"])?;
     queries.iter().try_for_each(|query| {
         let submitted = moment(query.submitted_unix_milliseconds);
-        line([&query.id, &submitted, query.state.name(), &query.recording, &query.user])
+        line([
+            &query.id,
+            &submitted,
+            query.state.name(),
+            &query.recording,
+            &query.user,
+            &question::describe(query)?,
+        ])
     })?;
     if more { output::line("... and more; --limit lists them") } else { Ok(()) }
 }
@@ -196,6 +212,7 @@ fn print(status: &QueryStatus, json: bool) -> anyhow::Result<()> {
         ("state", Some(status.state.name().to_owned())),
         ("reason", status.error.as_ref().map(ToString::to_string)),
         ("recording", Some(status.recording.clone())),
+        ("asked", Some(question::describe(status)?)),
         ("submitted", Some(format!("{} UTC by {}", moment(submitted), status.user))),
         ("coordinator", Some(format!("{} (attempt {})", status.coordinator, status.attempts))),
         ("progress", progress.map(remote::describe)),

@@ -32,7 +32,7 @@ pub(crate) struct Arguments {
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Spec {
-    /// The query's file, or - for standard input
+    /// Read the query from this file, or - for standard input
     #[arg(long, value_name = "QUERY.json")]
     spec: PathBuf,
 }
@@ -41,7 +41,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { target, spec, form, local } = arguments;
     let query = spec.read()?;
     let events =
-        if form.with_events { Some(Events::new(target.open().await?, &query)) } else { None };
+        if form.with_events { Some(Events::new(target.open().await?, &query)?) } else { None };
     // Otherwise the query need not wait for this, which is then said on standard error alone.
     let kept_from = if form.has_note() { target.kept_from().await? } else { None };
     let mut printer = form.printer(&PolicyNote::new(query.policy, kept_from), events)?;

@@ -6,24 +6,32 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow};
+use contrail_machine::Program;
 use contrail_recording::{Cadence, Error, Options, PipedTraffic, TrafficReader};
 
 use super::destination::{Destination, Run};
-use crate::{exit::bad_input, live::Live, progress, signals::Signals, spooling::SpoolRoot, values};
+use crate::{
+    exit::bad_input, help, live::Live, progress, signals::Signals, spooling::SpoolRoot, values,
+};
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  contrail record server.elf --listen 127.0.0.1:7000 --out run
+  contrail record server.elf --listen 0.0.0.0:80 --file site.conf --upload shop -- -c site.conf
+  contrail record server.elf --traffic requests.bin --out run")]
 pub(crate) struct Arguments {
-    /// A static RV32IM executable, such as guests/kit/cc builds
+    /// The program to record: a static RV32IM executable, which guests/kit/cc builds
     #[arg(value_name = "GUEST.elf")]
     guest: PathBuf,
-    /// The traffic file, or - for standard input
+    /// Read the guest's inputs from this traffic file, or - for standard input
     #[arg(long, value_name = "FILE")]
     traffic: Option<PathBuf>,
     #[command(flatten)]
     live: Live,
-    /// A number of instructions, or a span of the run's own time
+    /// Take a checkpoint every N instructions, or at an interval of the run's own time such as 30s
     #[arg(long, value_name = "N", value_parser = values::cadence, default_value = "30s")]
+    #[arg(help_heading = help::SAVING)]
     checkpoint_every: Cadence,
     /// Save the run so far at each checkpoint, as --listen and --stdio always do
     // With it each saved length ends at a checkpoint, so the newest events are not stored twice. Turn
@@ -31,10 +39,11 @@ pub(crate) struct Arguments {
     // run's ID. It took 876 MiB in place of 870, and 33.5 s of user time in place of 32.1 (routing,
     // 1e10 instructions, 721 checkpoints, one run each on a busy machine; `journal/growing-runs.md`).
     #[arg(long)]
+    #[arg(help_heading = help::SAVING)]
     continuous: bool,
     #[command(flatten)]
     destination: Destination,
-    #[command(flatten)]
+    #[command(flatten, next_help_heading = help::SAVING)]
     spools: SpoolRoot,
 }
 
@@ -65,22 +74,12 @@ async fn record(arguments: &Arguments, path: &Path) -> anyhow::Result<()> {
     };
     let watch_signals = || Signals::watch().context("cannot watch for signals");
     if live.is_wanted() {
+        refuse_old_kit(&elf)?;
         let signals = watch_signals()?;
         let bridge = Box::new(live.bridge(guest, signals.end_run.clone())?);
-        let (failure, lost_write) = (bridge.output_failure(), bridge.lost_write());
+        let failure = bridge.output_failure();
         let run = run(live.progress_bar());
-        let outcome = destination.record_unrepeatable(&run, bridge, spools, &signals).await;
-        if let Some(path) = lost_write.get() {
-            if let Err(error) = outcome {
-                say!("warning: {error:#}");
-            }
-            bail!(
-                "the run was stopped, since the guest wrote to {path}, and took that for saved. It \
-                 was built with an older kit, which cannot refuse a write. Rebuild it with this \
-                 release's guests/kit/cc, or give --scratch with that path if the file may be lost"
-            );
-        }
-        outcome?;
+        destination.record_unrepeatable(&run, bridge, spools, &signals).await?;
         return match failure.get() {
             Some(error) => Err(anyhow!("what the guest printed is only recorded: {error}")),
             None => Ok(()),
@@ -97,6 +96,17 @@ async fn record(arguments: &Arguments, path: &Path) -> anyhow::Result<()> {
     let pipe = PipedTraffic::new(signals.watch_pipe(file), signals.end_run.clone())
         .map_err(Error::from)?;
     destination.record_unrepeatable(&run(bar), Box::new(pipe), spools, &signals).await
+}
+
+fn refuse_old_kit(elf: &[u8]) -> anyhow::Result<()> {
+    match contrail_live::is_from_an_old_kit(Program::load(elf).map_err(Error::from)?)? {
+        false => Ok(()),
+        true => Err(bad_input(anyhow!(
+            "the guest was built with the kit of 0.3.0 or earlier, in which it could change files \
+             and take that for saved. Link it again with this release's guests/kit/cc, and name \
+             the files that it changes with --writable or --scratch. Its recordings still open"
+        ))),
+    }
 }
 
 fn reading(path: &Path) -> String {

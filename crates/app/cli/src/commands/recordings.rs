@@ -9,20 +9,23 @@ use contrail_client::Client;
 use contrail_machine::Time;
 use indicatif::HumanCount;
 
-use super::link::describe_follower;
+use super::{link::describe_follower, share};
 use crate::{cluster, cluster::Cluster, exit::bad_input, output, progress, values, words};
 
 /// As much of an ID as a list shows. Any command takes the start of an ID for the whole.
 const SHOWN_DIGITS: usize = 12;
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  contrail recordings --label service=routing --at 11:45
+  contrail recordings share morning user:ann@example.com group:routing")]
 pub(crate) struct Arguments {
     #[command(subcommand)]
     action: Option<Action>,
-    /// List only those with this label; may be repeated
+    /// List only recordings with this label; may be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = values::label)]
     labels: Vec<(String, String)>,
-    /// List only those whose runs span this time in UTC, such as 11:45 or 2026-03-02T11:45
+    /// List only recordings that span this time in UTC, such as 11:45 or 2026-03-02T11:45
     #[arg(long, value_name = "TIME")]
     at: Option<Moment>,
     /// Print one JSON object
@@ -34,23 +37,18 @@ pub(crate) struct Arguments {
 
 #[derive(Debug, clap::Subcommand)]
 enum Action {
-    /// Give up a claim on a recording, which goes for good with its last claim
+    /// Delete your upload of a recording. The data goes for good once no other upload has it
     Delete {
-        /// The name of one claim; or an ID or its start, if that fits only one of your own
+        /// The upload's name, or an ID or a prefix that matches only one of your uploads
         recording: String,
     },
-    /// Give up the runs of a name that have saved nothing, so that searches and flows can be complete again
+    /// Stop waiting for runs that began but saved nothing, so that searches and flows can be complete again
     Dismiss {
-        /// As a search names it, or a pattern with `*`
+        /// The run's name, as a search reports it, or a pattern with `*`
         name: String,
     },
-    /// Replace the list of those who may read a recording, besides its owner and administrators
-    Share {
-        /// The name of one claim; or an ID or its start, if that fits only one of your own
-        recording: String,
-        /// Each is user:NAME, group:NAME or everyone; with none, the recording is private
-        readers: Vec<String>,
-    },
+    /// Replace the list of those who may read some recordings, besides their owner and administrators
+    Share(share::Arguments),
     /// Give a recording another name
     Rename { recording: String, name: String },
     /// Set labels with KEY=VALUE, and remove them with KEY=
@@ -59,7 +57,7 @@ enum Action {
         #[arg(value_name = "KEY=VALUE", value_parser = values::label, required = true)]
         labels: Vec<(String, String)>,
     },
-    /// Keep a recording from being deleted, by hand or for its age
+    /// Protect a recording from deletion and expiry
     Hold { recording: String },
     /// Undo `hold`
     Release { recording: String },
@@ -113,9 +111,10 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             }
         }
         Some(Action::Dismiss { name }) => dismiss(&client, &name, json).await,
-        Some(Action::Share { recording, readers }) => {
-            let (id, choice, _) = cluster::find_claim(&client, &recording).await?;
-            print(client.set_readers(id, &choice, &readers).await?, json)
+        Some(Action::Share(arguments)) => {
+            let mut shared = Vec::new();
+            let outcome = share::run(&client, arguments, &mut shared).await;
+            if shared.is_empty() { outcome } else { print(shared, json).and(outcome) }
         }
         Some(Action::Rebuild) => {
             let rebuild = client.rebuild_catalog(show_rebuild()).await?;
@@ -131,7 +130,9 @@ async fn dismiss(client: &Client, pattern: &str, json: bool) -> anyhow::Result<(
     let mut runs = client.newcomers().await?;
     runs.retain(|run| fits_pattern(pattern, &run.name));
     if runs.is_empty() {
-        return Err(bad_input(anyhow!("no run that has saved nothing is named {pattern}")));
+        return Err(bad_input(anyhow!(
+            "no run named {pattern} is waiting for its first save, so there is nothing to dismiss"
+        )));
     }
     // Another user's run of the same name must not keep the user's own from being dismissed.
     let (mut dismissed, mut outcome) = (Vec::new(), Ok(()));

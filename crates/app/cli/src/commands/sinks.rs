@@ -17,17 +17,22 @@ use crate::{
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:\n  contrail sinks day.rec --input 99 --policy copy\n  \
+                        contrail sinks day.rec --input 99 --field 'customer=(\\w+)' --framing http\n  \
                         contrail sinks day.rec --input 99 --compared --from 2026-03-02T11:00:00")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
-    /// The input's number, as `contrail events` shows it, or a range such as 99-120
+    /// Ask about this input, as `contrail events` numbers it, or about a range: 99-120
     #[arg(long, value_name = "RANGE", value_parser = values::range)]
     input: Range,
-    /// Show the source lines at which branches read it, from its arrival or from --from on
+    /// Ask only about the matches of this regular expression in the input, or about their first group
+    #[arg(long, value_name = "REGEX", conflicts_with = "text", allow_hyphen_values = true)]
+    pattern: Option<String>,
+    /// List the source lines whose branches read the input, from its arrival or from --from on
     #[arg(long, conflicts_with_all = ["channel", "sort", "group", "field", "within"])]
     #[arg(conflicts_with_all = ["contains", "matches", "ignore_case", "peer", "across"])]
-    #[arg(conflicts_with_all = ["framing", "requests", "replies"])]
+    #[arg(conflicts_with_all = ["framing", "requests", "replies", "whole_word"])]
+    #[arg(conflicts_with_all = ["among", "labels", "outside", "crossings"])]
     compared: bool,
     /// With --compared, look at no more than this many instructions
     #[arg(long, value_name = "N", value_parser = values::positive_count, requires = "compared")]
@@ -38,7 +43,8 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { target, input, compared, instructions, options } = arguments;
+    let Arguments { target, input, pattern, compared, instructions, mut options } = arguments;
+    options.pattern = pattern;
     let recording = target.open().await?;
     match compared {
         true => comparisons(&target, &recording, input, instructions, options).await,

@@ -26,16 +26,16 @@ use crate::{
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
-    /// The output's number, as `contrail events` shows it, or a range such as 1234-1240
+    /// Ask about this output, as `contrail events` numbers it, or about a range: 1234-1240
     #[arg(long, value_name = "RANGE", value_parser = values::range, group = "subject")]
     output: Option<Range>,
-    /// Ask about the bad address or jump that ended the run
+    /// Ask about the bad address or jump that crashed the guest
     #[arg(long, group = "subject", conflicts_with_all = ["bytes", "text"])]
     fault: bool,
     /// Ask about a global variable, or a part of one: total, shop.orders[3].price, main.c:total
     #[arg(long, value_name = "NAME", group = "subject", conflicts_with_all = ["bytes", "text"])]
     variable: Option<String>,
-    /// When to look at the variable: at the end of 06:15, or of 2026-03-02T06:15:00 (UTC) [default: the end of the run]
+    /// Read the variable at the end of this time in UTC: 06:15, 2026-03-02T06:15:00 [default: the end of the run]
     #[arg(long, value_name = "TIME", conflicts_with_all = ["output", "fault"])]
     at: Option<contrail_api::Moment>,
     #[command(flatten)]

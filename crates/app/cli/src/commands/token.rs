@@ -16,6 +16,9 @@ const REVOKED_AT_ONCE: usize = 8;
 pub(super) const REVOCATION_ATTEMPTS_MAX: usize = 4;
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  contrail token issue service:routing --days 365
+  contrail token revoke --user ann@example.com")]
 pub(crate) struct Arguments {
     #[command(subcommand)]
     action: Action,
@@ -28,19 +31,19 @@ enum Action {
     /// Print a new token for a user; it cannot be shown again
     Issue {
         user: String,
-        /// Let it read and change everything, and manage tokens
+        /// Let the token read and change everything, and manage tokens
         #[arg(long)]
         administrator: bool,
-        /// A group that recordings' readers may name; repeat it for more
+        /// Put the user in this group, with which recordings can be shared; may be repeated
         #[arg(long = "group", value_name = "NAME")]
         groups: Vec<String>,
-        /// For how many days it works
+        /// Let the token expire after this many days
         #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..=3650))]
         days: u32,
     },
     /// List the tokens, without their secrets
     List {
-        /// Only those that this administrator has issued
+        /// List only those that this administrator has issued
         #[arg(long, value_name = "USER")]
         issued_by: Option<String>,
     },
@@ -51,12 +54,12 @@ enum Action {
 #[derive(Debug, clap::Args)]
 #[group(required = true, multiple = false)]
 struct Selection {
-    /// As `contrail token list` shows it
+    /// The token's ID, as `contrail token list` shows it
     id: Option<String>,
-    /// Every token and session of this user
+    /// Revoke every token and session of this user
     #[arg(long)]
     user: Option<String>,
-    /// Every token that this administrator has issued, to anybody
+    /// Revoke every token that this administrator has issued
     #[arg(long, value_name = "USER")]
     issued_by: Option<String>,
 }
@@ -92,7 +95,7 @@ async fn revoke_all(client: &Client, selection: &Selection) -> anyhow::Result<()
     });
     if tokens.is_empty() {
         completeness?;
-        return Err(bad_input(anyhow!("no token fits that name; see `contrail token list`")));
+        return Err(bad_input(anyhow!("no token matches that name; see `contrail token list`")));
     }
     // The caller's own token goes last, since it is needed for the others.
     let own = client.session().await?.id;

@@ -21,14 +21,16 @@ use crate::{
 };
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "Example:
+  contrail upload day.rec --name shop --label service=routing")]
 pub(crate) struct Upload {
-    /// The recording's folder, or a spool's [default: all spools that recorders have left]
+    /// The folder of a recording, or of a spool that a recorder left unsent [default: all such spools]
     #[arg(value_name = "REC")]
     folder: Option<PathBuf>,
-    /// What to call it on the cluster [default: the folder's name]
+    /// Name the recording on the cluster [default: the folder's name]
     #[arg(long, requires = "folder")]
     name: Option<String>,
-    /// Label it, as in --label service=routing; may be repeated
+    /// Label the recording, as in --label service=routing; may be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = values::label, requires = "folder")]
     labels: Vec<(String, String)>,
     /// Print the ID and the name in a JSON object
@@ -42,9 +44,9 @@ pub(crate) struct Upload {
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Download {
-    /// Its ID, the start of that, or its name
+    /// The recording's name, its ID or a prefix of its ID
     recording: String,
-    /// The folder to put the recording in
+    /// Save the recording in this folder
     #[arg(long, value_name = "REC")]
     out: PathBuf,
     #[command(flatten)]

@@ -13,7 +13,7 @@ pub(crate) struct Arguments {
     /// The port to listen on, at 127.0.0.1 [default: any that is free]
     #[arg(long, value_name = "N")]
     port: Option<u16>,
-    /// A larger answer is not kept on disk, but computed as it is read
+    /// Keep answers up to this size on disk. Larger ones are computed as they are read
     #[arg(long, value_name = "SIZE", default_value = "1GB")]
     answer_size: ByteSize,
     #[command(flatten)]

@@ -32,16 +32,16 @@ const QUERIES_MAX: u64 = 64;
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
-    /// The reply's number, as `contrail events` shows it
+    /// Ask about this reply, as `contrail events` numbers it
     #[arg(long, value_name = "N", value_parser = values::count, group = "subject")]
     output: Option<u64>,
-    /// Ask about the fault that ended the run
+    /// Ask about the crash that ended the run
     #[arg(long, group = "subject")]
     fault: bool,
-    /// Take this input for its request, or the last that can be [default: any earlier message on its channel]
+    /// Take this input as the request, or `last` for the latest candidate [default: any earlier message on its channel]
     #[arg(long, value_name = "N|last", value_parser = choice, conflicts_with = "instructions")]
     request: Option<Choice>,
-    /// Look at this many instructions before it [default: all since its request]
+    /// Look at this many instructions before the reply or crash [default: all since the request]
     #[arg(long, value_name = "N", value_parser = values::positive_count)]
     instructions: Option<u64>,
     #[arg(long, value_parser = values::policy, default_value_t = POLICY_FOR_PEOPLE, help = POLICY_HELP)]

@@ -1,11 +1,12 @@
 //! The columns that describe the events in which a record's sink and sources lie.
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use contrail_machine::Event;
 use contrail_query::{Grain, Observed, Query, Range, RunSet};
 use contrail_recording::{Recording, Side, identities};
 
 use super::{Cell, Column, Run, Type, Writer};
+use crate::exit::bad_input;
 
 /// As much of an event as the API lists.
 const TEXT_BYTES_MAX: u32 = 1024;
@@ -41,12 +42,16 @@ struct Described {
 }
 
 impl Events {
-    pub(crate) fn new(recording: Recording, query: &Query) -> Events {
-        Events {
+    pub(crate) fn new(recording: Recording, query: &Query) -> anyhow::Result<Events> {
+        if query.ends {
+            let advice = "--with-events describes rows, and this query asks only for its `ends`";
+            return Err(bad_input(anyhow!(advice)));
+        }
+        Ok(Events {
             recording,
             grain: query.grain,
             sinks_are_outputs: query.observed == Observed::Outputs,
-        }
+        })
     }
 
     pub(super) fn columns(&self) -> impl Iterator<Item = Column> {

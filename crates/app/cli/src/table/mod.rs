@@ -11,7 +11,7 @@ use contrail_api::PolicyNote;
 use contrail_machine::Time;
 use contrail_query::{Range, Row};
 
-pub(crate) use self::{csv::CsvReader, events::Events};
+pub(crate) use self::events::Events;
 use self::{csv::CsvWriter, parquet::ParquetWriter};
 
 /// How many runs are gathered before their events are looked up together.
@@ -21,7 +21,7 @@ pub(crate) type Destination = Box<dyn Write + Send>;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Encoding {
-    Csv(CsvReader),
+    Csv,
     Parquet,
 }
 
@@ -71,7 +71,7 @@ impl Table {
         let columns: Vec<Column> =
             own.into_iter().chain(events.iter().flat_map(Events::columns)).collect();
         let writer: Box<dyn Writer> = match encoding {
-            Encoding::Csv(reader) => Box::new(CsvWriter::new(destination, &columns, reader)?),
+            Encoding::Csv => Box::new(CsvWriter::new(destination, &columns)?),
             Encoding::Parquet => Box::new(ParquetWriter::new(destination, &columns, note)?),
         };
         Ok(Table { writer, events, batch: Vec::new() })

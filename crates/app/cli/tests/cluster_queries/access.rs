@@ -23,10 +23,12 @@ use crate::strangers::trusting;
 
 const NAME: &str = "a-confidential-name";
 /// These answer every user, and the test sees that they say nothing of the recording.
-const OPEN_TO_ALL: [&str; 16] = [
+const OPEN_TO_ALL: [&str; 21] = [
     // It does nothing to a recording. The catalog's tests show that only a newcomer's owner can dismiss it.
     "DELETE /v1/newcomers/{claim}",
     "DELETE /v1/session",
+    // These name no watch here. `watches.rs` shows that another user's is refused.
+    "DELETE /v1/watches/{id}",
     "GET /healthz",
     "GET /metrics",
     "GET /readyz",
@@ -38,9 +40,14 @@ const OPEN_TO_ALL: [&str; 16] = [
     "GET /v1/recordings",
     "GET /v1/session",
     "GET /v1/sign-on",
+    "GET /v1/watches",
+    "GET /v1/watches/{id}",
+    "GET /v1/watches/{id}/alerts",
     "POST /v1/keep-alive",
     "POST /v1/sign-on",
     "POST /v1/sign-on/device",
+    // It calls a name unknown unless the user may read a run of it.
+    "POST /v1/watches",
 ];
 
 /// Ann has a recording, and has asked a query about it.
@@ -291,7 +298,7 @@ async fn an_outsider_is_refused_on_every_route(scene: &Scene) {
         let id = match pattern.split('/').nth(2) {
             Some("queries") => &scene.query,
             Some("uploads") => &scene.upload,
-            Some("tokens") => &outsider.token.id,
+            Some("tokens" | "watches") => &outsider.token.id,
             _ => &recording,
         };
         let path = (pattern.replace("{id}", id).replace("{hash}", &recording))
@@ -305,6 +312,9 @@ async fn an_outsider_is_refused_on_every_route(scene: &Scene) {
                 http.request(method, format!("{url}{path}")).bearer_auth(&outsider.secret);
             let request = match route.as_str() {
                 "POST /v1/queries" => request.json(&json!({"recording": recording, "query": {}})),
+                "POST /v1/watches" => {
+                    request.json(&json!({"name": &recording[..12], "question": {"secret": "."}}))
+                }
                 // Anybody may upload, and `knowing_the_manifest_gives_no_claim` covers that.
                 "POST /v1/uploads" => continue,
                 "DELETE /v1/recordings/{id}" => request.query(&[("claim", 1), ("version", 1)]),

@@ -4,14 +4,19 @@ use std::collections::BTreeSet;
 
 use contrail_api::{
     Across, AnswerEvents, Direction, ErrorCode, Fate, FlowSummary, IDEMPOTENCY_KEY, ManyEventsPage,
-    NewQuery, NewUpload, QueryFilter, QueryState, QueryStatus, Spec,
+    NewQuery, NewUpload, QueryFilter, QueryState, QueryStatus, RecordingFilter, RecordingList,
+    SavedRecording, Spec,
 };
-use contrail_client::{Client, Method};
+use contrail_client::{Client, Method, Node};
 use contrail_launcher::testing::{TestCluster, await_stop};
+use contrail_machine::{Channel, Time};
 use contrail_query::{Peers, Policy, Query, Range, Selector, Term};
 use contrail_recording::TrafficReader;
+use contrail_recording::{Message, Messages};
 use contrail_settings::Limits;
+use contrail_store::Gateways;
 use contrail_testkit::{Byte, Guest, System};
+use object_store::ObjectStoreExt;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -105,6 +110,23 @@ async fn flows_through_random_systems_equal_the_joined_passes_cold_and_linked() 
 
 /// The flow has a hundred steps, each a replay, and its coordinator is killed during the first few.
 #[tokio::test(flavor = "multi_thread")]
+async fn a_flow_outlasts_damage_to_each_copy_of_its_list_of_recordings_in_turn() {
+    let (site, mut system) = (Site::start(1).await, System::with_services(2));
+    let (feed, ends) = (system.accept(1, "198.51.100.7:5000"), system.connect(1, 0, 5000));
+    system.receive(feed, b"9999", contrail_testkit::Route::to(ends[0]));
+    system.read(ends[1], 4, contrail_testkit::Route::to(ends[1]));
+    let (ids, query) = (upload(&site, &system, "shop").await, from_the_feed());
+    let flow = site.client.submit_across(&ids[1], &query, across(Direction::Sinks), true).await;
+    let id = ended(&site.client, &flow.unwrap().id).await.id;
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    for folder in ["flow-scopes", "spare-flow-scopes", "flow-scopes"] {
+        store.put(&format!("{folder}/{id}").into(), "damaged".into()).await.unwrap();
+        let found = reached(&site.client.flow(&id).await.unwrap(), &ids);
+        assert_eq!(found, system.joined_sinks(1, &query, pass));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_flow_survives_its_coordinator() {
     let (site, mut system) = (Site::start(3).await, System::with_services(2));
     let feed = system.accept(1, "198.51.100.7:5000");
@@ -191,6 +213,15 @@ async fn each_recording_of_a_flow_or_a_search_needs_its_own_right_and_is_audited
     assert!(bob.queries(&QueryFilter::default()).await.unwrap().queries.is_empty());
 
     assert_eq!(ended(&ann, &id).await.state, QueryState::Done);
+    assert!(site.ok("queries", "").await.contains("across services"));
+    site.ok(&format!("recordings share --flow {id} user:bob --add"), "").await;
+    assert_eq!(bob.flow(&id).await.unwrap().recordings, whole.recordings);
+    assert_eq!(bob.status(&id).await.unwrap().user, "ann");
+    assert_eq!(json::<AnswerEvents>(&bob, &events).await.listed, listed);
+    assert_eq!(code(bob.cancel(&id).await), ErrorCode::Forbidden);
+    let shared = site.ok("recordings share shop-0 user:ann --also *-2", "").await;
+    assert_eq!(shared.matches("(read by user:ann)").count(), 2, "{shared}");
+    assert_eq!(code(bob.flow(&id).await), ErrorCode::Forbidden);
     share(2, "").await;
     assert_eq!(code(ann.flow(&id).await), ErrorCode::Forbidden);
     assert_eq!(code(get(&ann, &events).await), ErrorCode::Forbidden);
@@ -217,9 +248,12 @@ async fn searched(client: &Client, filter: &str) -> Vec<(String, usize)> {
     let (mut found, mut start) = (Vec::new(), String::new());
     loop {
         let path = format!("/v1/events?side=output&contains=39393939&{filter}{start}");
-        let page: ManyEventsPage = json(client, &path).await;
-        found.extend(page.recording.map(|recording| (recording.name, page.events.len())));
-        let Some(next) = page.next else { return found };
+        let first: ManyEventsPage = json(client, &path).await;
+        let pages = Vec::from_iter([&first].into_iter().chain(&first.following));
+        let count =
+            |page: &&ManyEventsPage| Some((page.recording.clone()?.name, page.events.len()));
+        found.extend(pages.iter().filter_map(count));
+        let Some(next) = &pages[pages.len() - 1].next else { return found };
         start = format!("&start={next}");
     }
 }
@@ -270,13 +304,51 @@ async fn the_commands_choose_recordings_by_name_label_and_time() {
     assert_eq!(names(&again["outputs"]["listed"], "text"), ["9999"]);
     assert!(site.ok(&format!("status {id}"), "").await.contains("a flow across services"));
     assert_eq!(site.run(&format!("results {id}"), "").await.status.code(), Some(2));
+    pages_of_lists_and_searches_leave_nothing_out(&site).await;
+}
+
+/// There are more runs than a node lists ahead of a search.
+async fn pages_of_lists_and_searches_leave_nothing_out(site: &Site) {
+    let upload = async |number: u64| {
+        let bytes = if number.is_multiple_of(10) { "9999" } else { "none" };
+        let message = Message { time: Time(number), channel: Channel(1), bytes: bytes.into() };
+        let (elf, mut traffic) = (contrail_testkit::echo_elf(4), Messages::new([message]));
+        site.record(&elf, &mut traffic, 5000).await
+    };
+    let ids = futures::future::join_all((1..=40).map(upload)).await;
+    let (all, mut paged, mut start) = (site.client.recordings().await.unwrap(), Vec::new(), None);
+    assert_eq!(all.iter().filter(|claim| ids.contains(&claim.id)).count(), 40);
+    while paged.is_empty() || start.is_some() {
+        let filter = RecordingFilter { limit: Some(7), start, ..RecordingFilter::default() };
+        let list = |node: &Node| node.request(Method::GET, "/v1/recordings").query(&filter);
+        let page: RecordingList = site.client.json(list).await.unwrap();
+        assert!(page.recordings.len() <= 7);
+        paged.extend(page.recordings);
+        start = page.next;
+    }
+    assert_eq!(paged, all);
+
+    let hits = |claim: &SavedRecording| {
+        let number = ids.iter().position(|id| *id == claim.id)? + 1;
+        Some((claim.name.clone(), usize::from(number.is_multiple_of(10))))
+    };
+    let mut runs = all.clone();
+    runs.sort_by_key(|claim| (claim.started(), claim.claim.clone()));
+    let expected = Vec::from_iter(runs.iter().filter_map(hits));
+    for pages in [1, 3, 512] {
+        assert_eq!(searched(&site.client, &format!("names=test*&pages={pages}")).await, expected);
+    }
+    let found = site.ok("events test* --outputs --contains 9999 --json", "").await;
+    let found: Value = serde_json::from_str(&found).unwrap();
+    let counts = ["events", "recordings"].map(|key| found[key].as_array().unwrap().len());
+    assert_eq!((counts, &found["complete"]), ([4, 40], &Value::Bool(true)));
 }
 
 async fn a_repeat_needs_no_recording_to_fit(site: &Site, ids: &[String]) {
     let submit = async |labels: &str| {
         let across = Some(Across { labels: Some(labels.into()), ..across(Direction::Sinks) });
         let (recording, query) = (ids[1].clone(), Spec::new(&from_the_feed()));
-        let body = NewQuery { recording, query, cold: false, across };
+        let body = NewQuery { recording, query, cold: false, across, matching: None };
         submit_with_key(&site.client, &body, "once").await
     };
     site.ok("recordings label shop-0 zone=east", "").await;

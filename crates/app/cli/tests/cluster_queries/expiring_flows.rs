@@ -126,6 +126,12 @@ async fn record_front_beside(site: &Site, recorder: &mut Recorder) -> String {
 async fn submit_flow(client: &Client, recording: &str) -> Result<String, contrail_client::Error> {
     let across = Across::new(Direction::Sinks);
     let query = Spec::new(&Query::default());
-    let body = NewQuery { recording: recording.into(), query, cold: true, across: Some(across) };
+    let body = NewQuery {
+        recording: recording.into(),
+        query,
+        cold: true,
+        across: Some(across),
+        matching: None,
+    };
     submit_with_key(client, &body, recording).await
 }

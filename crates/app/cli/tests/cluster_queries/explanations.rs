@@ -2,9 +2,11 @@
 
 use contrail_launcher::testing::TestCluster;
 use contrail_workload::{Generated, Guest};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::Site;
+use crate::outages::verdict;
+use crate::strangers::trusting;
 
 /// What does not depend on the cuts: the first and last steps, and how many moves there are.
 fn outline(explanation: &str) -> (Value, Value, u64) {
@@ -39,4 +41,28 @@ async fn a_flow_is_explained_while_a_node_is_killed_and_after() {
     let last_output = recording.facts().outputs - 1;
     let told = site.ok(&format!("explain {id} --input 0 --output {last_output}:6"), "").await;
     assert!(told.contains("in shuffle") && told.contains("a loop of"), "{told}");
+
+    // gdb's request for the registers, at an input.
+    let registers = site.ok(&format!("gdb {id} --input 0"), "+$g#67+").await;
+    assert!(registers.trim_start().starts_with("+$0") && registers.contains('#'), "{registers}");
+
+    reruns_agree_on_a_node_and_here(&site).await;
+}
+
+/// It shares the cluster, since starting one costs far more.
+async fn reruns_agree_on_a_node_and_here(site: &Site) {
+    let id = site.record_echo(5).await;
+    let (settings, http) = (site.settings_for(0), trusting(site).build().unwrap());
+    let url = format!("{}/v1/recordings/{id}/rerun", settings.nodes[0]);
+    let token = site.token_for("ann").await.secret;
+    site.ok(&format!("recordings share {id} user:ann"), "").await;
+    let post = async |body: Value| {
+        let reply = verdict(|| http.post(&url).bearer_auth(&token).json(&body)).await;
+        reply.json::<Value>().await.unwrap()
+    };
+    let here = site.ok(&format!(r"rerun {id} --input 3 --replace \x00 x --json"), "").await;
+    let there = post(json!({"replace": [{"old": "AA==", "new": "eA==", "input": 3}]})).await;
+    assert_eq!(serde_json::from_str::<Value>(&here).unwrap(), there);
+    assert_eq!(there["differences"].as_array().unwrap().len(), 1, "{there}");
+    assert_eq!(post(json!({"instructions": "1000000000000"})).await["code"], "invalid_query");
 }

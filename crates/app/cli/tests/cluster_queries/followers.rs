@@ -12,6 +12,7 @@ use contrail_api::{
 };
 use contrail_client::{Client, Destination};
 use contrail_engine::Launcher;
+use contrail_etcd::{Lease, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Cpu, InstructionCount, Received, Span};
 use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
@@ -552,4 +553,37 @@ async fn followers_that_race_leave_one_whole_graph() {
     assert_read_from_graph(&site, &whole, Policy::Table).await;
     let log = site.log();
     assert!(!log.contains("linking a run anew") && !log.contains("discarded a damaged graph"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_query_frees_a_stream_from_a_follower_that_is_gone_though_its_lease_lasts() {
+    let site = Site::start(2).await;
+    let (etcd, mut run) = (connect_to_etcd(&site).await, GrowingRun::begin(&site).await);
+    await_linked(&site, &run.grow_to(2).await, Policy::Table).await;
+    let record = etcd.list("/contrail/streams/records/").await.unwrap().remove(0);
+    let key = record.key_str().unwrap().replace("records", "owners");
+    let lease = Lease::hold(&etcd, Duration::from_secs(3600)).await.unwrap();
+    let usurp = TxnOp::put(key, r#"{"node":"gone","peer":1}"#, lease.attach());
+    let follower = await_followers_node(&site, &run.grow_to(2).await).await;
+    etcd.txn(Txn::new().and_then([usurp])).await.unwrap();
+    site.on(&[&follower], TestCluster::kill);
+
+    assert_read_from_graph(&site, &run.grow_to(4).await, Policy::Table).await;
+    assert!(site.log().contains("a follower's node is silent"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recorder_is_told_once_its_run_is_asked_about() {
+    let site = Site::start(1).await;
+    let mut run = GrowingRun::begin(&site).await;
+    let first = run.grow_to(2).await;
+    assert!(!run.destination.saved().unwrap().is_asked_about);
+    let run = tokio::sync::Mutex::new(run);
+    eventually("a save's reply says so", async || {
+        ask(&site, &first, Policy::Table).await;
+        let mut run = run.lock().await;
+        run.save(first.clone()).await;
+        run.destination.saved().unwrap().is_asked_about
+    })
+    .await;
 }

@@ -52,7 +52,7 @@ async fn graphs_are_made_read_mended_and_removed() {
     assert_eq!(linked_policies(&site, id).await, ["copy"]);
 
     // On request.
-    let said = site.ok(&format!("link {id}"), "").await;
+    let said = site.ok(&format!("link {id} --policy data"), "").await;
     assert!(said.starts_with("data: linked, in "), "{said}");
     assert_eq!(linked_policies(&site, id).await, ["copy", "data"]);
     assert!(site.ok(&format!("info {id}"), "").await.contains(said.trim()));
@@ -148,7 +148,7 @@ async fn graphs_go_with_their_recording(site: &Site, store: &Gateways, id: Recor
     eventually("the recording can be deleted", is_deleted).await;
     eventually("its graphs are gone", async || objects_under(store, &folder).await.is_empty())
         .await;
-    assert_eq!(site.run(&format!("link {id}"), "").await.status.code(), Some(2));
+    assert_eq!(site.run(&format!("link {id} --policy data"), "").await.status.code(), Some(2));
 }
 
 /// Checks the answer.

@@ -23,14 +23,14 @@ use crate::harness::{PROGRAM, Site, eventually, within_limit};
 use crate::proxy::Proxy;
 use crate::retention::{await_cleaning, newest_length};
 
-const SHOP: u16 = 7101;
-const BACKEND: u16 = 7102;
+pub(crate) const SHOP: u16 = 7101;
+pub(crate) const BACKEND: u16 = 7102;
 /// The clients have the same addresses as the services.
 const OUTSIDE: &str = "--outside 127.0.0.0/8";
 
-struct Services {
+pub(crate) struct Services {
     /// Without one, the runs go into folders.
-    site: Option<Site>,
+    pub(crate) site: Option<Site>,
     folder: tempfile::TempDir,
     /// No other test has it, so the services can know each other's ports beforehand.
     host: Ipv4Addr,
@@ -183,7 +183,7 @@ async fn check(services: Services, name_after_restart: &str) {
 }
 
 impl Services {
-    async fn new(site: Option<Site>) -> Services {
+    pub(crate) async fn new(site: Option<Site>) -> Services {
         let (folder, own) = (tempfile::tempdir().unwrap(), env!("CARGO_MANIFEST_DIR"));
         let mut compiler = Command::new(format!("{own}/../../../guests/kit/cc"));
         compiler.args(["-o", "relay.elf", &format!("{own}/tests/cluster_queries/relay.c")]);
@@ -201,7 +201,7 @@ impl Services {
         command
     }
 
-    async fn start(&self, name: &str, port: u16, other: u16) -> Child {
+    pub(crate) async fn start(&self, name: &str, port: u16, other: u16) -> Child {
         let (host, place) = match self.site {
             Some(_) => (self.host, "--spool state/spool --upload"),
             None => (self.host, "--checkpoint-every 300ms --out"),
@@ -215,7 +215,7 @@ impl Services {
     }
 
     /// The reply, and the client's address.
-    async fn ask(&self, port: u16, request: &str) -> (String, String) {
+    pub(crate) async fn ask(&self, port: u16, request: &str) -> (String, String) {
         let mut socket = TcpStream::connect((self.host, port)).await.unwrap();
         socket.write_all(format!("{request}\n").as_bytes()).await.unwrap();
         let (client, mut lines) = (socket.local_addr().unwrap(), BufReader::new(socket).lines());
@@ -285,7 +285,7 @@ impl Services {
     }
 
     /// It is null if the command printed none. Also says whether that succeeded.
-    async fn json(&self, arguments: &str) -> (Value, bool) {
+    pub(crate) async fn json(&self, arguments: &str) -> (Value, bool) {
         let mut command = self.command(&format!("{arguments} --json"));
         let output = within_limit(arguments, command.output()).await.unwrap();
         eprintln!("{arguments}: {}", String::from_utf8_lossy(&output.stderr));

@@ -47,3 +47,4 @@ mod thin_links;
 mod upgrades;
 mod users;
 mod views;
+mod watches;

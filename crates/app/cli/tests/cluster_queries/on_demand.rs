@@ -39,13 +39,14 @@ async fn any_range_of_any_answer_has_the_oracles_rows() {
         (r#"{"sinks": [{"events": [9, 900], "bytes": [3, 40]}, {"events": [800, 2500]}]}"#, true),
         (r#"{"sinks": [{"events": [2000, 2100]}], "grain": "event"}"#, false),
         (r#"{"state": {"memory": [[0, 4294967295]]}}"#, true),
+        (r#"{"ends": true}"#, true),
     ] {
         let query = Query::from_json(spec.as_bytes()).unwrap();
         cases.push((oracle(&recording, &query).await, query, is_on_demand));
     }
     for is_linked in [false, true] {
         if is_linked {
-            site.ok(&format!("link {id}"), "").await;
+            site.ok(&format!("link {id} --policy data"), "").await;
         }
         for (expected, query, is_on_demand) in &cases {
             let id = site.through(0).submit(&id.to_string(), query).await.unwrap().id;
@@ -53,9 +54,38 @@ async fn any_range_of_any_answer_has_the_oracles_rows() {
             assert_answer(&site.through(1), &id, expected).await;
             let answer = ended(&site.client, &id).await.answer.unwrap();
             assert_eq!((answer.on_demand, answer.sha256.is_none()), (*is_on_demand, *is_on_demand));
-            check_ranges(&site, &id, query.grain, expected).await;
+            match query.ends {
+                true => assert!(site.ok(&format!("results {id}"), "").await == *expected),
+                false => check_ranges(&site, &id, query.grain, expected).await,
+            }
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_linked_answer_with_too_much_text_is_on_demand() {
+    let linked_answer_text = ByteSize::kb(200);
+    let limits = Limits { linked_answer_text, link_after_queries: false, ..Limits::default() };
+    let site = Site::with_limits(2, limits).await;
+    let recording = site.generate(Guest::Routing, 30_000_000, 1).await.recording;
+    let id = recording.id().to_string();
+    let ask = async |spec: &str| {
+        let query = Query::from_json(spec.as_bytes()).unwrap();
+        let (expected, id) = (oracle(&recording, &query).await, site.client.submit(&id, &query));
+        let id = id.await.unwrap().id;
+        assert_answer(&site.through(1), &id, &expected).await;
+        let answer = ended(&site.client, &id).await.answer.unwrap();
+        assert_eq!(answer.sha256.is_none(), answer.on_demand);
+        (expected.len() as u64 > linked_answer_text.as_u64(), answer.on_demand)
+    };
+    assert_eq!(ask("{}").await, (true, false));
+    site.ok(&format!("link {id} --policy data"), "").await;
+    assert_eq!(ask("{}").await, (true, true));
+    // Its plan reads enough of the graph for a sample, which shows that the answer is small.
+    assert_eq!(
+        ask(r#"{"sources": [{"channels": [0, 4294967295]}], "sinks": [{"bytes": [0, 0]}]}"#).await,
+        (false, false)
+    );
 }
 
 async fn check_ranges(site: &Site, id: &str, grain: Grain, expected: &str) {

@@ -5,11 +5,13 @@ mod mock_provider;
 
 use std::time::Duration;
 
-use contrail_api::{ClaimChoice, ErrorCode, QueryState, SignOnGrant, SignOnOutcome};
+use contrail_api::{
+    ClaimChoice, ErrorCode, NewQuery, QueryFilter, QueryState, SignOnGrant, SignOnOutcome, Spec,
+};
 use contrail_client::Client;
 use contrail_etcd::{
-    Compare, CompareOp, DISPOSABLE_KEY, Era, Etcd, IMPORT_READY_KEY, KeyValue, Txn, TxnOp,
-    imported_key,
+    Compare, CompareOp, DISPOSABLE_KEY, Era, Etcd, IMPORT_READY_KEY, KeyValue, MEMBERS_PREFIX, Txn,
+    TxnOp, imported_key,
 };
 use contrail_launcher::testing::TestCluster;
 use object_store::memory::InMemory;
@@ -18,6 +20,7 @@ use tokio::task::block_in_place;
 
 use self::mock_provider::MockProvider;
 use crate::access::connect_to_etcd;
+use crate::across::submit_with_key;
 use crate::api::{code, get};
 use crate::audit::destroy_machine;
 use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, spawn_node};
@@ -72,6 +75,13 @@ impl Snapshot {
         let is_first = Compare::version(once, CompareOp::Equal, 0);
         etcd.txn(Txn::new().when([is_first]).and_then(changes)).await.unwrap();
     }
+}
+
+/// It changes the head key too, as every writer of a folder does. So each node's next request meets the damage.
+pub(crate) async fn damage_folder(etcd: &Etcd, claim: &str) {
+    let damage = TxnOp::put(format!("/contrail/catalog/uploads/{claim}"), "{", None);
+    let head = TxnOp::put("/contrail/catalog/uploads_head", claim, None);
+    etcd.txn(Txn::new().and_then([damage, head])).await.unwrap();
 }
 
 pub(crate) async fn await_migration(etcd: &Etcd) {
@@ -143,9 +153,7 @@ async fn the_first_list_after_a_rollback_or_a_loss_of_etcd_is_whole() {
     snapshot.restore(&etcd).await;
     assert!(get(&site.client, "/v1/recordings/test").await.unwrap().contains(&newest));
 
-    let damage =
-        TxnOp::put(format!("/contrail/catalog/uploads/{}", acknowledged[0].claim), "{", None);
-    etcd.txn(Txn::new().and_then([damage])).await.unwrap();
+    damage_folder(&etcd, &acknowledged[0].claim).await;
     assert_eq!(site.client.recordings().await.unwrap(), acknowledged);
     let rebuild = site.client.rebuild_catalog(|_| ()).await.unwrap();
     assert!(rebuild.folders_done > 0 && rebuild.restored.is_empty() && rebuild.problems.is_empty());
@@ -207,7 +215,7 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
     let tokens = [site.token_for("ann").await, site.token_for("bob").await];
     let [revoked, valid] = tokens.each_ref().map(|it| site.through_as(0, &it.secret));
     // The recovery stands still, as if its node were paused.
-    let rebuilder = TxnOp::put("/contrail/catalog/rebuilder", "", None);
+    let rebuilder = TxnOp::put("/contrail/catalog/rebuild-holder", "", None);
     etcd.txn(Txn::new().and_then([rebuilder])).await.unwrap();
     let snapshot = Snapshot::take(&etcd).await;
     revoke(&site, &tokens[0].token.id).await;
@@ -246,7 +254,7 @@ async fn no_query_is_adopted_and_no_token_is_called_unknown_during_a_recovery() 
     gate.hold("answers");
     let query = site.client.submit(&recording, &large).await.unwrap().id;
     // The recovery stands still, as if its node were paused.
-    let rebuilder = "/contrail/catalog/rebuilder";
+    let rebuilder = "/contrail/catalog/rebuild-holder";
     etcd.txn(Txn::new().and_then([TxnOp::put(rebuilder, "", None)])).await.unwrap();
     let snapshot = Snapshot::take(&etcd).await;
     gate.release();
@@ -364,4 +372,72 @@ async fn an_acknowledged_query_outlasts_a_rollback_of_all_of_etcd() {
     assert_eq!(site.client.status(&query).await.unwrap().state, done.state);
     assert_answer(&site.client, &query, &echo(1).1).await;
     assert!(etcd.era().await.unwrap() > Era::default(), "it went unnoticed");
+}
+
+/// Takes etcd back to before a query that has just been acknowledged, and leaves it all its marks.
+async fn lose_new_query(site: &Site, etcd: &Etcd, body: &NewQuery, key: &str) -> String {
+    let mut snapshot = Snapshot::once_started(etcd).await;
+    let id = submit_with_key(&site.through(0), body, key).await.unwrap();
+    ended(&site.through(0), &id).await;
+    let is_mark = |entry: &KeyValue| entry.key_str().unwrap().contains("mark");
+    snapshot.0.retain(|entry| !is_mark(entry));
+    snapshot.0.extend(Snapshot::take(etcd).await.0.into_iter().filter(is_mark));
+    snapshot.restore(etcd).await;
+    id
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_etcd_loses_unnoticed_is_never_unknown_and_never_made_twice() {
+    let site = Site::start(2).await;
+    let (etcd, recording) = (connect_to_etcd(&site).await, site.record_echo(1).await);
+    let body =
+        serde_json::from_value(json!({"recording": recording, "query": Spec::new(&echo(1).0)}));
+    let body: NewQuery = body.unwrap();
+
+    let read_elsewhere = lose_new_query(&site, &etcd, &body, "read elsewhere").await;
+    assert_answer(&site.through(1), &read_elsewhere, &echo(1).1).await;
+
+    let repeated = lose_new_query(&site, &etcd, &body, "repeated").await;
+    assert_eq!(submit_with_key(&site.through(0), &body, "repeated").await.unwrap(), repeated);
+
+    site.on(&["node-1"], TestCluster::kill);
+    let repeated = lose_new_query(&site, &etcd, &body, "after a blackout").await;
+    destroy_machine(&site, 0);
+    site.on(&["node-1"], TestCluster::begin_start);
+    let repeat = submit_with_key(&site.through(1), &body, "after a blackout").await;
+    assert_eq!(repeat.unwrap(), repeated);
+    assert_eq!(site.through(1).queries(&QueryFilter::default()).await.unwrap().queries.len(), 3);
+}
+
+/// Goes by what such a node reads and writes. `scripts/check-upgrade` starts a real one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_of_an_earlier_release_always_finds_a_recovery_that_another_node_holds() {
+    let (job_key, holder_key) = ("/contrail/catalog/rebuild", "/contrail/catalog/rebuilder");
+    let site = Site::start(1).await;
+    let etcd = connect_to_etcd(&site).await;
+    let is_shut_out = async || {
+        let Ok(Some(job)) = etcd.get(job_key).await else { return false };
+        let job: serde_json::Value = job.json().unwrap();
+        job["is_recovery"] == true
+            && job["progress"]["is_running"] == true
+            && job["progress"]["obstacle"].as_str().is_some_and(|text| text.contains("upgrade it"))
+            && matches!(etcd.get(holder_key).await, Ok(Some(holder)) if holder.lease() == 0)
+    };
+    await_migration(&etcd).await;
+    assert!(is_shut_out().await);
+
+    // It comes first among the members, and has ended a recovery of its own.
+    let mut listing: serde_json::Value =
+        etcd.list(MEMBERS_PREFIX).await.unwrap()[0].json().unwrap();
+    listing.as_object_mut().unwrap().remove("release").unwrap();
+    listing["peer"]["address"] = "127.0.0.1:0".into();
+    site.etcd_put(&format!("{MEMBERS_PREFIX}0"), &listing.to_string()).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    site.etcd_put(job_key, r#"{"is_recovery":true,"progress":{}}"#).await;
+    eventually("it is shut out again", is_shut_out).await;
+
+    Snapshot::default().restore(&etcd).await;
+    await_migration(&etcd).await;
+    assert!(is_shut_out().await);
+    site.client.recordings().await.unwrap();
 }

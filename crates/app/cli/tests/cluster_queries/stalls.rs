@@ -58,7 +58,7 @@ async fn a_query_that_has_lost_two_coordinators_waits_for_either(site: &Site, re
         let mut record: Value = serde_json::from_str(&saved.unwrap().unwrap()).unwrap();
         record["ending"] = Value::Null;
         record["failures"]["lost"] = lost.iter().map(|name| json!(PeerId::fresh(name))).collect();
-        site.cluster.etcd_put(&format!("/contrail/queries/{id}"), &record.to_string()).unwrap();
+        site.cluster.etcd_put(&format!("/contrail/queries/{id}"), record.to_string()).unwrap();
         site.cluster.etcd_put(&format!("/contrail/running/{}/{id}", model.user), "0").unwrap();
     };
     let (suspect, unlucky) = ("1".repeat(32), "2".repeat(32));

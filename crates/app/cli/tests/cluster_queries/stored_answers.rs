@@ -277,7 +277,7 @@ async fn a_link_in_a_full_store_says_that_it_is_full() {
     bench.report_space(ROOMY);
     let is_seen = async || metric(&bench.site, "contrail_store_used_ratio ").await < Some(0.7);
     eventually("the node sees the report", is_seen).await;
-    bench.site.ok(&format!("link {recording}"), "").await;
+    bench.site.ok(&format!("link {recording} --policy data"), "").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

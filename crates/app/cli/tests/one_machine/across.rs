@@ -74,7 +74,7 @@ fn a_reply_is_traced_through_three_services_to_a_feed_and_the_feed_to_its_custom
         without_the_store.contains("to 10.0.0.3:7000. They were NOT FOLLOWED"),
         "{without_the_store}"
     );
-    folder.fails(&format!("{on} --among 'shpo-*'"), 2, &["no folder of a recording fits"]);
+    folder.fails(&format!("{on} --among 'shpo-*'"), 2, &["no recording's folder matches"]);
     folder.fails(&format!("{on} --channel 100"), 2, &["cannot be used with"]);
     folder.fails(&format!("{on} --label a=b"), 2, &["on a cluster"]);
 }
@@ -96,7 +96,7 @@ fn a_listener_declares_its_own_clients_as_outside() {
     assert!(folder.ok(&flow("public")).contains("to 127.0.0.1. The flow leaves there"));
     folder.fails(&flow("private"), 1, &["`--outside 127.0.0.1`"]);
     let misspelt = "contrail record guest.elf --listen 127.0.0.1:0,outisde --out never";
-    folder.fails(misspelt, 2, &["only `outside` may follow a comma"]);
+    folder.fails(misspelt, 2, &["only `outside` or `tls` may follow a comma"]);
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn a_pattern_searches_every_folder_and_says_which_it_has_not() {
 
     folder.ok(&format!("{search} --expect shop-gateway,shop-pricing"));
     let lacking =
-        folder.fails(&format!("{search} --expect shop-gateway,store"), 1, &["fit: store"]);
+        folder.fails(&format!("{search} --expect shop-gateway,store"), 1, &["match: store"]);
     let lacking: Value = serde_json::from_str(&lacking).unwrap();
     assert_eq!((&lacking["complete"], &lacking["absent"]), (&false.into(), &json!(["store"])));
     folder.fails("contrail events store --expect store", 2, &["needs a pattern"]);

@@ -166,7 +166,8 @@ fn no_event_steers_the_terminal_even_as_json() {
 
 #[test]
 fn a_table_is_exact_in_a_pipe_and_steers_no_terminal() {
-    const STEERING: &str = "\u{1b}[2J";
+    // JSON has already escaped the controls of ASCII.
+    const STEERING: &str = "\u{9b}2J";
     let folder = crate::questions::built("int main(void) {}", &[(1, 7, STEERING)]);
     folder.write("shop.elf", contrail_testkit::echo_elf(16));
     folder.ok(&format!("{} rec", crate::questions::RECORD));
@@ -175,5 +176,5 @@ fn a_table_is_exact_in_a_pipe_and_steers_no_terminal() {
     assert!(folder.ok(table).contains(STEERING));
     folder.write("table.sh", table);
     let shown = folder.ok("python3 -c 'import pty; pty.spawn([\"sh\", \"table.sh\"])'");
-    assert!(shown.contains("\\u001b[2J") && !shown.contains(STEERING), "{shown:?}");
+    assert!(shown.contains("\\u009b2J") && !shown.contains(STEERING), "{shown:?}");
 }

@@ -124,7 +124,7 @@ fn assert_stores(source: &str, stores_wanted: &[usize]) {
     let instructions = folder.json("contrail info rec --json")["instructions"].as_u64().unwrap();
     for is_linked in [false, true] {
         if is_linked {
-            folder.ok("contrail link rec --jobs 2 --epoch-instructions 60000");
+            folder.ok("contrail link rec --policy data --jobs 2 --epoch-instructions 60000");
         }
         for (position, &wanted) in stores_wanted.iter().enumerate() {
             let explanation = folder.json(&format!(

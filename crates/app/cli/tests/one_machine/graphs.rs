@@ -18,9 +18,25 @@ fn tasks_of(folder: &Folder, options: &str, expected: &str) -> BTreeSet<String> 
     assert!(folder.ok(&format!("{query} {options}")) == expected, "the answer is wrong");
     let trace = folder.json("cat trace.json");
     let slices = trace["traceEvents"].as_array().unwrap().iter().filter(|event| event["ph"] == "X");
+    for replay in
+        slices.clone().filter(|it| it["name"] == "replay" && it["args"]["problem"].is_null())
+    {
+        assert!(replay["args"]["read_bytes"].as_u64() > Some(0), "{replay}");
+    }
     let tasks: BTreeSet<_> = slices.map(|slice| slice["name"].to_string()).collect();
     assert!(!tasks.is_empty(), "{trace}");
     tasks
+}
+
+#[test]
+fn a_link_with_no_policy_serves_the_commands() {
+    let folder = Folder::new();
+    folder.ok("contrail generate routing --instructions 1e7 --out rec");
+    let ask = "contrail sources rec --output 20 --json --trace trace.json";
+    let expected = folder.ok(ask);
+    assert!(folder.ok("contrail link rec --jobs 2").starts_with("table: linked, in "));
+    assert_eq!(folder.ok(ask), expected);
+    assert!(folder.ok("cat trace.json").contains("read graph"));
 }
 
 #[test]
@@ -33,7 +49,7 @@ fn a_graph_spares_the_replay_and_a_damaged_one_costs_only_time() {
     let replays = |options| !tasks_of(&folder, options, &expected).is_disjoint(&replaying);
     assert!(!folder.ok("contrail info rec").contains("linked"));
 
-    let said = folder.ok("contrail link rec --jobs 2 --trace link.json");
+    let said = folder.ok("contrail link rec --policy data --jobs 2 --trace link.json");
     assert!(said.starts_with("data: linked, in "), "{said}");
     assert!(folder.json("cat link.json")["traceEvents"].is_array());
     assert!(folder.ok("contrail info rec").contains(said.trim()));
@@ -71,7 +87,7 @@ fn a_graph_spares_the_replay_and_a_damaged_one_costs_only_time() {
                 fs::write(path, bytes).unwrap();
             }
             assert!(replays(), "{paths:?}");
-            folder.ok("contrail link rec --jobs 2");
+            folder.ok("contrail link rec --policy data --jobs 2");
             assert!(!replays(), "{paths:?} were not made again");
         }
     }
@@ -126,7 +142,7 @@ fn two_recordings() -> Folder {
 #[test]
 fn the_graph_of_another_recording_changes_no_answer() {
     let folder = two_recordings();
-    folder.ok("contrail link rec-1 && cp -r rec-1/derived rec-2/");
+    folder.ok("contrail link rec-1 --policy data && cp -r rec-1/derived rec-2/");
     let expected = folder.ok("contrail query rec-2 --spec all.json --sequential");
     assert!(!expected.is_empty());
     assert!(folder.ok("contrail query rec-2 --spec all.json") == expected);
@@ -135,7 +151,7 @@ fn the_graph_of_another_recording_changes_no_answer() {
 #[test]
 fn a_graph_in_the_place_of_another_recordings_or_policys_changes_no_answer() {
     let folder = two_recordings();
-    folder.ok("contrail link rec-1 && contrail link rec-2");
+    folder.ok("contrail link rec-1 --policy data && contrail link rec-2 --policy data");
     for (from, policy) in [("rec-1", "data"), ("rec-2", "copy")] {
         let copy = format!(
             "cp -r rec-2 moved && cd moved/derived/*/graphs && rm -r data && cp -r ../../../../{from}/derived/*/graphs/data {policy}"
@@ -164,7 +180,7 @@ fn graphs_and_cached_summaries_are_believed_only_by_the_user_who_made_them() {
     };
     // The last has no home that could be written to.
     for (maker, other) in [("$PWD/ann", "$PWD/bob"), ("/dev/null", "$PWD/ann")] {
-        as_user(maker, "link rec");
+        as_user(maker, "link rec --policy data");
         assert_eq!([other, maker].map(|user| replays(user, "")), [true, false], "{maker}");
         let cached = [maker, maker, other].map(|user| replays(user, "--cold --cache cache"));
         assert_eq!(cached, [true, false, true], "{maker}");
@@ -180,7 +196,7 @@ fn a_run_of_no_instructions_is_linked() {
     elf[first_instruction..][..4].fill(0);
     let folder = Folder::with_guest(&Guest { elf, traffic: b"TRAFFIC1".to_vec() });
     folder.ok("contrail record guest.elf --traffic traffic.bin --out rec");
-    assert!(folder.ok("contrail link rec --jobs 1").starts_with("data: linked"));
+    assert!(folder.ok("contrail link rec --policy data --jobs 1").starts_with("data: linked"));
     assert!(folder.ok("contrail info rec").contains("data: linked"));
     assert_eq!(folder.ok("echo {} | contrail query rec --spec -"), "");
 }
@@ -188,9 +204,9 @@ fn a_run_of_no_instructions_is_linked() {
 #[test]
 fn linking_follows_no_symbolic_link_out_of_the_recording() {
     let folder = two_recordings();
-    folder.ok("contrail link rec-1 && mkdir home && echo precious > home/file");
+    folder.ok("contrail link rec-1 --policy data && mkdir home && echo precious > home/file");
     folder.ok("ln -s $PWD/home $(dirname $(find rec-1/derived -name state))/trap");
-    let linking = folder.run("contrail link rec-1 --again");
+    let linking = folder.run("contrail link rec-1 --policy data --again");
     assert_eq!(folder.ok("cat home/file"), "precious\n");
     assert!(String::from_utf8_lossy(&linking.stderr).contains("no place for a graph"));
     folder.ok("contrail query rec-1 --spec all.json");

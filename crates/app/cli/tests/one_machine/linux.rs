@@ -87,39 +87,23 @@ fn every_change_outside_the_scratch_paths_fails_and_its_path_is_named() {
 }
 
 #[test]
-fn a_guest_of_an_older_kit_is_stopped_before_it_confirms_a_write_that_is_lost() {
+fn a_guest_of_an_older_kit_is_not_served_and_its_recordings_still_open() {
     let folder = Folder::new();
-    let source = r#"#include <contrail.h>
-        #include <string.h>
-        int main(void) {
-            char line[256] = "write 4100000000 ", *path = strchr(line, 0);
-            contrail_send("start 3\nlisten 80\n", 18, 4294967293u);
-            for (struct contrail_message got; (got = contrail_recv(path, 200)).length;) {
-                if (got.channel != 100) continue;
-                contrail_send(line, path - line + got.length, 4294967293u);
-                contrail_send("SAVED\n", 6, 100);
-            }
-        }"#;
-    folder.write("guest.c", source);
-    folder.ok(&format!("{ROOT}/guests/kit/build -o guest.elf guest.c"));
-    // It can rename a file out of /tmp unseen, though it is given no file.
-    let recorder = Recorder::start_with(&folder, &["--out", "warned"]);
-    let mut client = recorder.connect();
-    client.ask("/tmp/draft");
-    writeln!(client.socket, "/var/lost").unwrap();
-    let (_, told) = recorder.await_exit();
-    assert!(told.contains("take that for saved"), "{told}");
-
-    let given = folder.path("guest.c").display().to_string();
-    for (name, lost) in [("first", "/var/logs"), ("second", &given)] {
-        let options = ["--out", name, "--file", "guest.c", "--scratch", "/var/log"];
-        let recorder = Recorder::start_with(&folder, &options);
-        let mut client = recorder.connect();
-        assert_eq!([client.ask("/var/log/shop"), client.ask("/tmp/own/file")], ["SAVED"; 2]);
-        client.socket.write_all(format!("{lost}\n").as_bytes()).unwrap();
-        assert_eq!(client.socket.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
-        let (status, told) = recorder.await_exit();
-        assert!(status == Some(1) && told.contains(&format!("wrote to {lost},")), "{told}");
+    folder.write("traffic", "TRAFFIC1");
+    for (name, greeting) in [("third", r"start 3\nstart 2\n"), ("second", r"start 2\n")] {
+        let source = format!(
+            r#"#include <contrail.h>
+            int main(void) {{ contrail_send("{greeting}", sizeof "{greeting}" - 1, 4294967293u); }}"#
+        );
+        folder.write("guest.c", source);
+        folder.ok(&format!("{ROOT}/guests/kit/build -o guest.elf guest.c"));
+        for live in ["--listen 127.0.0.1:0", "--stdio"] {
+            let command = format!("contrail record guest.elf {live} --out {name}");
+            folder.fails(&command, 2, &["kit of 0.3.0 or earlier", "guests/kit/cc"]);
+            assert!(!folder.path(name).exists());
+        }
+        folder.ok(&format!("contrail record guest.elf --traffic traffic --out {name}"));
+        folder.ok(&format!("contrail replay {name}"));
     }
 }
 

@@ -67,12 +67,6 @@ impl Recorder {
         assert!(self.messages.any(is_saved), "the recorder has ended");
     }
 
-    /// Gives the exit status, and the messages that were not yet read.
-    pub(crate) fn await_exit(mut self) -> (Option<i32>, String) {
-        let messages = self.messages.by_ref().map(|message| message.unwrap() + "\n").collect();
-        (self.process.wait().unwrap().code(), messages)
-    }
-
     /// Presses Ctrl-C.
     pub(crate) fn stop(mut self) {
         kill_process(Pid::from_child(&self.process), Signal::INT).unwrap();
@@ -96,6 +90,11 @@ impl Client {
     /// `None` once the guest has closed the connection.
     pub(crate) fn line(&mut self) -> Option<String> {
         self.lines.next().map(Result::unwrap)
+    }
+
+    /// Up to an end or a reset.
+    pub(crate) fn remaining_lines(self) -> impl Iterator<Item = String> {
+        self.lines.map_while(Result::ok)
     }
 
     pub(crate) fn ask(&mut self, request: &str) -> String {

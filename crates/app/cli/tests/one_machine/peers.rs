@@ -116,6 +116,48 @@ fn requests_in_one_packet_are_told_apart_by_their_framing() {
 }
 
 #[test]
+fn a_connection_without_addresses_is_framed_and_its_peer_is_unknown() {
+    let mut system = System::with_services(1);
+    let [proxy, backend] = ["open", "connected"].map(|it| system.open_without_addresses(0, it));
+    system.receive(proxy, b"to=ann\nto=bob\nto=cy\n", Route::to(backend));
+    for price in ["1111\n", "9999\n", "2222\n"] {
+        system.receive(backend, price.as_bytes(), Route::to(proxy));
+    }
+    let (folder, field) = (recorded(&system), r"--field 'to=(\w+)'");
+    assert_eq!(groups(&folder, field), ["1 ann or bob or cy"]);
+    for framing in ["--framing lines", "--requests ^to --replies '^[0-9]'"] {
+        assert_eq!(groups(&folder, &format!("{field} {framing}")), ["1 bob"]);
+        // On the connection that the guest dialled, its outputs are the requests.
+        let sources = "contrail sources rec --output 0- --text 9999 --json";
+        let inputs = folder.json(&format!("{sources} {field} {framing}"))["inputs"].take();
+        assert_eq!(inputs["groups"][0]["name"], "bob");
+    }
+    for command in [POISONED, "contrail events rec --outputs --contains 9999"] {
+        let says = ["incomplete", "the peer of 1 further event", "no addresses"];
+        folder.fails(&format!("{command} --peer 192.0.2.1"), 1, &says);
+    }
+}
+
+#[test]
+fn a_search_by_peer_says_when_the_guest_has_no_addresses() {
+    let folder = Folder::with_recording();
+    for command in ["events rec", "sinks rec --input 0"] {
+        let told = folder.ok(&format!("contrail {command} --peer 192.0.2.1 2>&1"));
+        assert!(told.contains("--peer matches nothing"), "{told}");
+    }
+}
+
+#[test]
+fn an_option_that_would_be_ignored_is_refused() {
+    let folder = shop();
+    for option in ["--among 're*'", "--outside 192.0.2.1", "--crossings"] {
+        folder.fails(&format!("{POISONED} --channel 1 {option}"), 2, &["--across"]);
+        folder.fails(&format!("{POISONED} --compared {option}"), 2, &["--compared"]);
+    }
+    folder.fails(&format!("{POISONED} --compared --label a=b"), 2, &["--compared"]);
+}
+
+#[test]
 fn every_event_with_the_text_that_is_asked_about_is_shown_or_counted() {
     let folder = shop();
     let shows = |question: &str, options: &str, expected: &str| {

@@ -103,7 +103,7 @@ fn memory_bounds_the_engines_whole_process() {
 fn memory_bounds_a_long_answer_from_a_graph() {
     let folder = generated("routing", "3e9");
     folder.write("q.json", "{}");
-    folder.ok("contrail link rec --jobs 4");
+    folder.ok("contrail link rec --policy data --jobs 4");
     let query = weighed("query rec --spec q.json --jobs 4 --memory 128MiB");
     let peak: u64 = folder.ok(&format!("TOKIO_WORKER_THREADS=32 {query}")).parse().unwrap();
     assert!(peak <= 128, "{peak} MiB");
@@ -269,7 +269,7 @@ fn a_job_may_have_more_files_than_the_process_has_descriptors() {
     folder.write("q.json", r#"{"grain": "event"}"#);
     let expected = folder.ok("contrail query rec --spec q.json --sequential");
     folder.ok("mkdir temporary");
-    for command in ["query rec --spec q.json", "link rec"] {
+    for command in ["query rec --spec q.json", "link rec --policy data"] {
         let limited = "ulimit -n 256; TMPDIR=$PWD/temporary contrail";
         folder.ok(&format!("{limited} {command} --jobs 2 --epoch-instructions 10000"));
         assert_eq!(folder.ok("find temporary -name 'contrail-overflow-*'"), "");
@@ -327,7 +327,9 @@ fn sum_of_every_other_byte(input_bytes: usize) -> Folder {
     let source = source.replace("INPUT_BYTES", &input_bytes.to_string());
     let folder = crate::questions::built(&source, &[(1, 7, &"a".repeat(input_bytes))]);
     let record = crate::questions::RECORD;
-    folder.ok(&format!("{record} rec --checkpoint-every 1e6 && contrail link rec --jobs 1"));
+    folder.ok(&format!(
+        "{record} rec --checkpoint-every 1e6 && contrail link rec --policy data --jobs 1"
+    ));
     folder
 }
 

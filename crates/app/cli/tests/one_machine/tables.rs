@@ -37,53 +37,48 @@ fn a_run_is_split_between_its_events_whose_text_is_quoted() {
     );
     let table = |options| folder.ok(&format!("contrail query rec --spec q.json {options}"));
     assert_eq!(table("--format csv"), "sink,source_first,source_last\n0,2,7\n");
-    let sink = "0,0,1970-01-01T00:00:01.500000001Z,9,\"?\"";
+    let sink = r#"0,0,1970-01-01T00:00:01.500000001Z,9,"""?""""#;
+    let texts = [r#""""a,\""b\""\n""""#, "\"\"\"\u{fffd}\\u0003\"\"\""];
     let expected = format!(
-        "sink,source_first,source_last,sink_event,sink_offset,sink_time,sink_channel,sink_text,\
+        "\u{feff}sink,source_first,source_last,sink_event,sink_offset,sink_time,sink_channel,sink_text,\
          source_event,source_offset,source_time,source_channel,source_text,\
-         sink_time_ns,sink_bytes_cut,source_time_ns,source_bytes_cut\n\
-         0,2,5,{sink},0,2,1970-01-01T00:00:01.500000000Z,7,\"a,\"\"b\"\"\n\",1500000001,0,1500000000,0\n\
-         0,6,7,{sink},1,0,1970-01-01T00:00:01.500000001Z,7,\"\u{fffd}\x03\",1500000001,0,1500000001,0\n"
+         sink_bytes_cut,source_bytes_cut\n\
+         0,2,5,{sink},0,2,1970-01-01T00:00:01.500000000Z,7,{},0,0\n\
+         0,6,7,{sink},1,0,1970-01-01T00:00:01.500000001Z,7,{},0,0\n",
+        texts[0], texts[1]
     );
     assert_eq!(table("--format csv --with-events"), expected);
 }
 
 #[test]
 fn sqlite_imports_every_text_whole() {
-    let texts = ["A\0order 4471", "=1+1", "0171", "Köln", "a,\"b\"\r\nc\r"];
+    let texts = ["A\0order 4471", "=1+1", "0171", "Köln", "a,\"b\"\r\nc\r", "a;=1\\"];
     let folder = with_sum_of(texts.map(Vec::from));
     folder.ok("contrail query rec --spec all.json --format csv --with-events --out a.csv");
-    let import = "sqlite3 -json :memory: '.import --csv a.csv a' 'select source_text from a'";
+    let import = r#"sqlite3 -json :memory: '.import --csv a.csv a' \
+        "select source_text ->> '$' as source_text from a where sink = '0'""#;
     let record = |text: &str| serde_json::json!({ "source_text": text.replace('\0', "␀") });
     assert_eq!(folder.json(import), serde_json::json!(texts.map(record)));
 }
 
 #[test]
-fn a_csv_table_says_that_it_is_utf_8_and_marks_its_texts_for_a_spreadsheet() {
-    let folder = with_sum_of(["=1+1", "4111222233334444", "0171", "Köln"].map(Vec::from));
-    let table = "contrail query rec --spec all.json --format spreadsheet --with-events";
+fn a_spreadsheet_finds_no_formula_or_number_in_a_text_whichever_separator_it_expects() {
+    let texts = ["=1+1", "4111222233334444", "0171", "Köln", "a;=1\t \"@2\r\n-3;4; +5"];
+    let folder = with_sum_of(texts.map(Vec::from));
+    let table = "contrail query rec --spec all.json --format csv --with-events";
     assert!(folder.ok(table).starts_with("\u{feff}sink,"));
     assert_eq!(
-        folder.ok(&format!("{table} | cut -d, -f11-13 | tail -n +2")),
-        "'1970-01-01T00:00:01.500000000Z,7,\"'=1+1\"\n\
-         '1970-01-01T00:00:01.500000001Z,7,\"'4111222233334444\"\n\
-         '1970-01-01T00:00:01.500000002Z,7,\"'0171\"\n\
-         '1970-01-01T00:00:01.500000003Z,7,\"'Köln\"\n"
+        Vec::from_iter(folder.ok(&format!("{table} | cut -d, -f13 | tail -n +2")).lines()),
+        ["=1+1", "4111222233334444", "0171", "Köln", r#"a\u003b=1\t \""@2\r\n-3;4\u003b +5"#]
+            .map(|text| format!(r#""""{text}""""#))
     );
-}
-
-#[test]
-fn a_spreadsheet_that_expects_other_separators_finds_no_formula() {
-    let folder = with_sum_of([b"a;=1\t \"@2\r\n-3;4".to_vec()]);
-    let table = folder.ok("contrail query rec --spec all.json --format spreadsheet --with-events");
-    assert!(table.contains("\"'a;'=1\t' \"\"@2\r\n'-3;4\""), "{table}");
 }
 
 #[test]
 fn a_table_says_how_much_of_a_text_it_cut() {
     let folder = with_sum_of([1024, 1500].map(|len| vec![b'x'; len]));
     let table = "contrail query rec --spec all.json --format csv --with-events";
-    assert_eq!(folder.ok(&format!("{table} | cut -d, -f17")), "source_bytes_cut\n0\n476\n");
+    assert_eq!(folder.ok(&format!("{table} | cut -d, -f15")), "source_bytes_cut\n0\n476\n");
 }
 
 #[test]
@@ -95,7 +90,10 @@ fn more_events_than_are_held_at_once_are_each_listed_once() {
         let listed = folder.ok(&format!("{command} | cut -d, -f2,3,9 | tail -n +2"));
         let record = |event| format!("{},{},{event}\n", 2 * event + offset, 2 * event + 1);
         assert!(listed == (0..70_000).map(record).collect::<String>(), "{query}");
-        assert_eq!(folder.ok(&format!("{{ {command} | head -c 4; }} 2>&1 || true")), "sink");
+        assert_eq!(
+            folder.ok(&format!("{{ {command} | head -c 7; }} 2>&1 || true")),
+            "\u{feff}sink"
+        );
     }
 }
 
@@ -117,9 +115,9 @@ fn a_sink_that_is_no_output_has_no_event() {
     let table =
         folder.ok("contrail query rec --spec q.json --sequential --format csv --with-events");
     let (header, records) = table.split_once('\n').unwrap();
-    assert!(header.starts_with("sink,source_first,source_last,source_event,"), "{header}");
+    assert!(header.starts_with("\u{feff}sink,source_first,source_last,source_event,"), "{header}");
     assert!(
-        records.ends_with(",0,0,0,0,1970-01-01T00:00:01.500000000Z,7,\"x\",1500000000,0\n"),
+        records.ends_with(",0,0,0,0,1970-01-01T00:00:01.500000000Z,7,\"\"\"x\"\"\",0\n"),
         "{records}"
     );
 }

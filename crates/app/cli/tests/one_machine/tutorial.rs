@@ -34,6 +34,17 @@ fn a_wrong_quote_is_traced_through_three_services_as_the_third_tutorial_shows() 
     check(include_str!("../../../../../docs/users/tutorial-services.md"));
 }
 
+#[test]
+fn a_leak_is_mended_as_its_guide_shows() {
+    check(include_str!("../../../../../docs/users/leaks.md"));
+}
+
+/// `make test-runtimes` runs it, and `make test` does not, since it builds CPython and Rust's `std`.
+#[test]
+fn a_wrong_quote_is_traced_through_python_and_rust_as_the_fourth_tutorial_shows() {
+    check(include_str!("../../../../../docs/users/tutorial-runtimes.md"));
+}
+
 fn check(tutorial: &str) {
     let mut exports = format!(r#"export KIT='{ROOT}/guests/kit' PATH="${{PROGRAM%/*}}:$PATH"; "#);
     let folder = Folder::new();

@@ -142,7 +142,7 @@ fn attest(supervisor: &Supervisor, session: &Session) -> Result<u32> {
     ensure!(!map.pools.is_empty(), "there are no pools");
     let copies = guaranteed_copies(&map.pools, &Rule::read_all(session)?);
     etcd::Client::for_cluster(&supervisor.process.config)?.on_any(|member| {
-        member.put(ATTESTED_COPIES_KEY, &copies.to_string(), Some(ATTESTATION_LIFETIME))
+        member.put(ATTESTED_COPIES_KEY, copies.to_string(), Some(ATTESTATION_LIFETIME))
     })?;
     Ok(copies)
 }

@@ -1,4 +1,4 @@
-//! Restores a backup of etcd that release 0.3.0 or an earlier one has made. No new ones are needed.
+//! Restores a backup of etcd that release 0.3.0 or an earlier one has made, or that [the upgrade](super::salvage) has.
 //!
 //! A backup is a list of keys. They are written below [`IMPORTED_PREFIX`], and the nodes take from there
 //! what the store lacks. So restoring replaces nothing, and can be repeated.
@@ -9,8 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_etcd::checksum::{self, Integrity};
-use contrail_etcd::{Etcd, IMPORT_READY_KEY, IMPORTED_PREFIX, MEMBERS_PREFIX, Txn, TxnOp};
-use serde::Deserialize;
+use contrail_etcd::{
+    Compare, CompareOp, Etcd, IMPORT_READY_KEY, IMPORTED_PREFIX, KeyValue, Lease, MEMBERS_PREFIX,
+    Txn, TxnOp,
+};
+use serde::{Deserialize, Serialize};
 
 use super::client::Client;
 use crate::site::Misuse;
@@ -20,9 +23,12 @@ const EVERYTHING: &str = "/contrail/";
 /// Below etcd's limits on one transaction, which are 128 operations and 1.5 MiB.
 const BATCH_KEYS_MAX: usize = 100;
 const BATCH_BYTES_MAX: usize = 1 << 20;
+/// Is under the lease of the one who restores, since the keys of two backups would overwrite each other.
+const TURN_KEY: &str = "/contrail/launcher/restoring";
+const TURN_LEASE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Backup {
     format: u32,
     /// The ID of the cluster. Releases up to 0.2.0 wrote none.
@@ -32,7 +38,7 @@ struct Backup {
 }
 
 /// A key and its value, both in base 64.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Pair {
     key: String,
     value: String,
@@ -48,35 +54,64 @@ pub(crate) fn restore(
 ) -> Result<usize> {
     let entries = read(input, cluster_id, may_be_unnamed)?;
     client.on_cluster(|etcd| async move {
-        // This key is gone afterwards if etcd has been discarded meanwhile, and the others with it.
-        let witness = format!("/contrail/launcher/restoring/{}", uuid::Uuid::new_v4());
-        write(&etcd, vec![TxnOp::put(&*witness, "", None)]).await?;
+        let lease = take_turn(&etcd).await?;
         let (mut batch, mut bytes) = (Vec::new(), 0);
         for (key, value) in &entries {
             if batch.len() == BATCH_KEYS_MAX || bytes + value.len() > BATCH_BYTES_MAX {
-                write(&etcd, std::mem::take(&mut batch)).await?;
+                write(&etcd, &lease, std::mem::take(&mut batch)).await?;
                 bytes = 0;
             }
             batch.push(TxnOp::put(&**key, &**value, None));
             bytes += key.len() + value.len();
         }
-        write(&etcd, batch).await?;
-        write(&etcd, vec![TxnOp::put(IMPORT_READY_KEY, "", None)]).await?;
+        write(&etcd, &lease, batch).await?;
+        write(&etcd, &lease, vec![TxnOp::put(IMPORT_READY_KEY, "", None)]).await?;
         if etcd.list(MEMBERS_PREFIX).await?.is_empty() {
             say!("waiting for a node to start, and to copy the backup to the store");
         }
         while etcd.get(IMPORT_READY_KEY).await?.is_some() {
             tokio::time::sleep(POLL).await;
         }
-        let is_whole = etcd.get(&witness).await?.is_some();
-        ensure!(is_whole, "etcd has started empty meanwhile: run the command again");
-        write(&etcd, vec![TxnOp::delete(witness, None)]).await?;
+        // The turn is gone if etcd has been discarded meanwhile, and the keys with it.
+        write(&etcd, &lease, Vec::new()).await?;
+        etcd.revoke(lease.id()).await?;
         Ok(entries.len())
     })
 }
 
-async fn write(etcd: &Etcd, changes: Vec<TxnOp>) -> Result<()> {
-    Ok(etcd.txn(Txn::new().and_then(changes)).await.map(drop)?)
+/// A backup of the entries that a restore may have a use for.
+pub(super) fn encode(cluster_id: &str, entries: &[KeyValue]) -> Vec<u8> {
+    let is_kept = |entry: &&KeyValue| {
+        let is_under = |prefix: &str| entry.key().starts_with(prefix.as_bytes());
+        let is_in_store = is_under("/contrail/catalog/") && !is_under("/contrail/catalog/kept/");
+        entry.lease() == 0 && !entry.is_damaged() && !is_in_store
+    };
+    let pair = |entry: &KeyValue| Pair {
+        key: BASE64_STANDARD.encode(entry.key()),
+        value: BASE64_STANDARD.encode(entry.value()),
+    };
+    let writes = vec![entries.iter().filter(is_kept).map(pair).collect()];
+    let (cluster, checksum) = (Some(cluster_id.into()), checksum(&writes));
+    serde_json::to_vec(&Backup { format: FORMAT, cluster, checksum, writes }).expect("it is JSON")
+}
+
+async fn take_turn(etcd: &Etcd) -> Result<Lease> {
+    let lease = Lease::hold(etcd, TURN_LEASE).await?;
+    let claim = Txn::new().when([Compare::version(TURN_KEY, CompareOp::Equal, 0)]);
+    let claim = claim.and_then([TxnOp::put(TURN_KEY, lease.id().0.to_string(), lease.attach())]);
+    while etcd.get(TURN_KEY).await?.is_none_or(|holder| holder.lease() != lease.id().0) {
+        if !etcd.txn(claim.clone()).await?.succeeded() {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+    Ok(lease)
+}
+
+async fn write(etcd: &Etcd, turn: &Lease, changes: Vec<TxnOp>) -> Result<()> {
+    let has_turn = Compare::value(TURN_KEY, CompareOp::Equal, turn.id().0.to_string());
+    let response = etcd.txn(Txn::new().when([has_turn]).and_then(changes)).await?;
+    ensure!(response.succeeded(), "etcd has started empty meanwhile: run the command again");
+    Ok(())
 }
 
 /// Returns each value with the key under which it is imported.
@@ -188,7 +223,8 @@ mod tests {
             }
             let imported = client.on_cluster(|etcd| async move {
                 let imported = etcd.list_in_pages(IMPORTED_PREFIX, 100).await?;
-                write(&etcd, vec![TxnOp::delete(IMPORT_READY_KEY, None)]).await.map(|()| imported)
+                etcd.txn(Txn::new().and_then([TxnOp::delete(IMPORT_READY_KEY, None)])).await?;
+                Ok(imported)
             });
             assert_eq!((imported.unwrap().len(), restoring.join().unwrap().unwrap()), (253, 253));
         });

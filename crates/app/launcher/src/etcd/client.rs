@@ -120,8 +120,14 @@ impl Connection<'_> {
         self.text(key, GetOptions::new().with_serializable())
     }
 
-    pub(crate) fn put(&self, key: &str, value: &str, lifetime: Option<Duration>) -> Result<()> {
-        let (key, value) = (key.to_owned(), checksum::append(key.as_bytes(), value.into()));
+    pub(crate) fn put(
+        &self,
+        key: &str,
+        value: impl AsRef<[u8]>,
+        lifetime: Option<Duration>,
+    ) -> Result<()> {
+        let (key, value) =
+            (key.to_owned(), checksum::append(key.as_bytes(), value.as_ref().into()));
         self.call(move |mut client| async move {
             let lease = match lifetime {
                 Some(time) => client.lease_grant(time.as_secs() as i64, None).await?.id(),

@@ -7,6 +7,7 @@ mod leadership;
 mod log;
 pub(crate) mod metrics;
 mod rejoining;
+mod salvage;
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
@@ -71,6 +72,7 @@ pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
         .inspect_err(|error| supervisor.note(&format!("cannot serve metrics: {error:#}")));
     let _watching = leadership::begin_watching(&supervisor.process)?;
     let _comparing = doubts::begin_watching(&supervisor.process)?;
+    let _restoring = salvage::begin_restoring(&supervisor.process)?;
     guard::supervise(supervisor, &Member::new(supervisor)?, guarding)
 }
 
@@ -168,6 +170,7 @@ impl Member<'_> {
     }
 
     fn start_empty(&self, store: &Store, members: &[Listed], state: &str) -> Result<Command> {
+        salvage::mark_as_own(&store.folder)?;
         let mut cluster = Vec::new();
         for member in members {
             let (mut name, port) = self.identify(member)?;
@@ -205,10 +208,7 @@ impl Member<'_> {
         let (host, files) = (self.process.host(), self.peer_tls_files(store));
         if let Some(seed) = self.peer_seed(store) {
             let authority = tls::Authority::from_seed(&seed)?;
-            let (certificate, key) = authority.issue(&host.name, vec![host.certified_address()])?;
-            write_private(&files.ca, authority.certificate.as_bytes())?;
-            write_private(&files.certificate, certificate.as_bytes())?;
-            write_private(&files.key, key.reveal().as_bytes())?;
+            write_tls_files(&authority, &host.name, host.certified_address(), &files)?;
         }
         Ok(files)
     }
@@ -223,12 +223,8 @@ impl Member<'_> {
         command.args(["--advertise-client-urls", &host.url(Port::EtcdClient)]);
         command.args(["--listen-peer-urls", &format!("https://{}:{port}", listen.ip())]);
         command.args(["--initial-advertise-peer-urls", &peer_url(host, port)]);
-        for (side, tls) in [("", config.tls_files()), ("peer-", self.write_peer_tls_files(store)?)]
-        {
-            command.arg(format!("--{side}trusted-ca-file")).arg(&tls.ca);
-            command.arg(format!("--{side}cert-file")).arg(&tls.certificate);
-            command.arg(format!("--{side}key-file")).arg(&tls.key);
-        }
+        add_tls_flags(&mut command, "", &config.tls_files());
+        add_tls_flags(&mut command, "peer-", &self.write_peer_tls_files(store)?);
         // Etcd would send its peers' traffic through a proxy that the environment names.
         command.env("NO_PROXY", "*");
         Ok(command)
@@ -239,6 +235,9 @@ impl Voter for Member<'_> {
     fn read(&self, store: &Path) -> Result<Option<Reading>> {
         peer_port(store)?;
         let log = Log::read(&store.join(DATA_FOLDER))?;
+        if log.position().is_some() {
+            salvage::back_up(self.supervisor, store)?;
+        }
         Ok(log.position().map(|position| Reading { position, committed: log.committed() }))
     }
 
@@ -356,6 +355,24 @@ impl Voter for Member<'_> {
             }
         }
     }
+}
+
+fn write_tls_files(
+    authority: &tls::Authority,
+    name: &str,
+    address: String,
+    files: &TlsFiles,
+) -> Result<()> {
+    let (certificate, key) = authority.issue(name, vec![address])?;
+    write_private(&files.ca, authority.certificate.as_bytes())?;
+    write_private(&files.certificate, certificate.as_bytes())?;
+    Ok(write_private(&files.key, key.reveal().as_bytes())?)
+}
+
+fn add_tls_flags(command: &mut Command, side: &str, files: &TlsFiles) {
+    command.arg(format!("--{side}trusted-ca-file")).arg(&files.ca);
+    command.arg(format!("--{side}cert-file")).arg(&files.certificate);
+    command.arg(format!("--{side}key-file")).arg(&files.key);
 }
 
 fn write_foreign_authority(store: &Path) -> Result<PathBuf> {

@@ -6,6 +6,7 @@
 //!
 //! Nobody may wait for a job or an answer while holding a recording: that work may need its room.
 
+mod fetch_queue;
 mod ledger;
 mod objects;
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use contrail_etcd::{GetOptions, Txn, TxnOp};
-use contrail_recording::{Error, Lineage, Recording, RecordingId, WholeObjects};
+use contrail_recording::{Error, Lineage, MANIFEST_NAME, Recording, RecordingId, WholeObjects};
 use contrail_store::ChunkCache;
 use futures::FutureExt;
 use object_store::ObjectStore;
@@ -113,6 +114,15 @@ impl Shelf {
             return Ok(loaded?.holding(Arc::new(hold)));
         }
         unreachable!("the last limit is that of the heaviest");
+    }
+
+    /// Brings the manifest into the cache of chunks. A load takes so much room that a user has only a few at once, so
+    /// whoever opens many recordings calls this first. A failure shows when the recording is opened.
+    pub async fn prefetch(&self, id: RecordingId) {
+        if self.ledger.limit_of(id).is_none() {
+            let objects = Cached { id, source: self.source.clone() };
+            _ = objects.read(&MANIFEST_NAME.into(), &object_store::Extensions::new()).await;
+        }
     }
 
     /// For work that has been accepted, and so waits for its room. It cannot wait for ever: a user

@@ -6,26 +6,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use contrail_recording::{ChunkHash, InBulk, MANIFEST_NAME, RecordingId, WholeObjects};
+use contrail_recording::{
+    ChunkHash, InBulk, MANIFEST_NAME, Rank, RecordingId, Requester, WholeObjects,
+};
 use contrail_store::{CacheError, ChunkCache};
 use futures::future::OptionFuture;
 use object_store::Extensions;
 use object_store::path::Path;
-use tokio::sync::Semaphore;
 
+use super::fetch_queue::{FetchQueue, Line};
 use crate::reading::{ChunkNames, Found, Reader};
 use crate::turns::Turn;
 use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId};
 
 const FOLDERS_KEPT_MAX: u64 = 4096;
-/// How many fetches a node has under way for each core: for restores, and for all else. Sixteen at
-/// once filled the link of a machine of eight cores. More would only wait in the store, where a
-/// queue looks like a fault and nothing urgent can pass it.
-const BULK_FETCHES_PER_CORE: usize = 3;
-const OTHER_FETCHES_PER_CORE: usize = 2;
-/// A small node has as long a round trip to fill.
-const LEAST_CORES_COUNTED: usize = 4;
 
 /// What the readers of all recordings share.
 #[derive(Debug)]
@@ -34,7 +29,7 @@ pub(super) struct Source {
     pub(super) chunks: ChunkCache,
     /// Apart from the catalog's, so that no task waits behind the requests of clients.
     pub(super) names: ChunkNames,
-    turns: Turns,
+    queue: FetchQueue,
     /// Where each recording was last found. That changes if it is deleted and uploaded again.
     folders: moka::future::Cache<RecordingId, UploadId>,
 }
@@ -50,21 +45,11 @@ pub(super) struct Cached {
 #[derive(Debug)]
 pub(super) struct Named(pub(super) Cached);
 
-/// Fetches wait here in two lines, so that the one chunk which a running replay or a warm query
-/// needs is not behind the hundreds of a cold start.
-#[derive(Debug)]
-struct Turns {
-    bulk: Semaphore,
-    others: Semaphore,
-}
-
 impl Source {
     pub(super) fn new(catalog: Catalog, chunks: ChunkCache, cores: u32) -> Arc<Source> {
-        let line = |per_core| Semaphore::new(per_core * LEAST_CORES_COUNTED.max(cores as usize));
-        let turns =
-            Turns { bulk: line(BULK_FETCHES_PER_CORE), others: line(OTHER_FETCHES_PER_CORE) };
+        let queue = FetchQueue::new(cores);
         let folders = moka::future::Cache::new(FOLDERS_KEPT_MAX);
-        Arc::new(Source { catalog, chunks, names: ChunkNames::new(), turns, folders })
+        Arc::new(Source { catalog, chunks, names: ChunkNames::new(), queue, folders })
     }
 }
 
@@ -110,19 +95,22 @@ impl WholeObjects for Named {
 #[async_trait]
 impl WholeObjects for Cached {
     async fn read(&self, path: &Path, hints: &Extensions) -> object_store::Result<Bytes> {
-        let Source { catalog, chunks, turns, folders, .. } = &*self.source;
+        let Source { catalog, chunks, queue, folders, .. } = &*self.source;
         let hash = hash_in(path).unwrap_or(ChunkHash(self.id.0));
-        let line = hints.get().map_or(&turns.others, |InBulk| &turns.bulk);
+        let line = hints.get().map_or(Line::Others, |InBulk| Line::Restores);
+        let requester = hints.get::<Arc<Requester>>();
+        let interest = queue.declare_interest(hash, requester.map_or(Rank::FIRST, |it| it.rank()));
         let has_fetched = AtomicBool::new(false);
         let fetch = || async {
             has_fetched.store(true, Ordering::Relaxed);
             // A manifest waits for a turn of its own, and must keep no chunk waiting meanwhile.
             let is_chunk = hash.0 != self.id.0;
-            let _place = OptionFuture::from(is_chunk.then(|| line.acquire())).await;
+            let _permit = OptionFuture::from(is_chunk.then(|| interest.wait_in(line))).await;
             let reader = Reader::Worker(folders.get(&self.id).await);
             match catalog.find(self.id, reader, hash, &mut Turn::default()).await? {
                 Found::Sound(found_in, bytes) => {
                     folders.insert(self.id, found_in).await;
+                    requester.iter().for_each(|it| it.count_fetched(bytes.len()));
                     Ok(bytes)
                 }
                 Found::Damaged(bytes) => Ok(bytes),

@@ -25,9 +25,9 @@ impl Catalog {
                 mended.push(entry.folder);
             }
         }
-        for (name, folder) in self.folders().await? {
-            let Folder { stage, may_be_acknowledged, label, .. } = &folder.value;
-            if label.owner != owner || mended.contains(&name) {
+        for (name, folder) in self.read_index(|index| index.owned_by(owner)).await? {
+            let Folder { stage, may_be_acknowledged, .. } = &folder.value;
+            if mended.contains(&name) {
                 continue;
             }
             // What has expired must not come back.

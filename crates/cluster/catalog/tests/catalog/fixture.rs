@@ -422,3 +422,19 @@ impl Sample {
         }
     }
 }
+
+impl Fixture {
+    /// How many bytes the one member has sent to its clients, and how many requests it has had.
+    pub(crate) fn etcd_traffic(&self) -> (f64, f64) {
+        use std::io::{Read, Write};
+        let address = self.cluster.etcd_address("etcd-0").unwrap();
+        let (mut link, mut sheet) = (std::net::TcpStream::connect(address).unwrap(), String::new());
+        link.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        link.read_to_string(&mut sheet).unwrap();
+        let sum = |name| {
+            let lines = sheet.lines().filter(|line| line.starts_with(name));
+            lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+        };
+        (sum("etcd_network_client_grpc_sent_bytes_total"), sum("grpc_server_started_total"))
+    }
+}

@@ -190,7 +190,24 @@ async fn each_dropped_length_has_a_later_one_with_its_own_start_until_that_start
 async fn a_recorder_whose_clock_is_ahead_does_not_make_its_run_saved_into_the_future() {
     let Fixture { catalog, .. } = &Fixture::start().await;
     let upload = Sample::lengths(0, 1)[0].begin_run(catalog).await;
-    catalog.note_idleness(upload, Default::default(), u64::MAX).await.unwrap();
+    let idleness = Some((Default::default(), u64::MAX));
+    catalog.note_heartbeat_with(upload, &user("ada"), None, idleness).await.unwrap();
     let saved_until = catalog.entry(upload).await.unwrap().unwrap().saved_until.unwrap();
     assert!(u128::from(saved_until) <= std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_times_as_many_frequent_lengths_are_kept() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (mut service, mut sent) = (Service::start(catalog).await, Vec::new());
+    while sent.len() <= 3 * FRESH_LENGTHS_MAX {
+        let [before, lasting, after] = service.record();
+        service.send(&before, Role::Frequent).await;
+        service.send(&lasting, Role::Length).await;
+        service.send(&after, Role::Frequent).await;
+        sent.extend([before, after]);
+    }
+    let oldest_kept = sent.len() - 3 * FRESH_LENGTHS_MAX;
+    assert!(sent[oldest_kept].is_listed(catalog).await);
+    assert!(!sent[oldest_kept - 1].is_listed(catalog).await);
 }

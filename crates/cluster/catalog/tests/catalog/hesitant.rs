@@ -9,14 +9,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::ready;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, Semaphore};
 
 tokio::task_local! {
     /// How often the operation that is being watched has hesitated.
@@ -29,6 +29,10 @@ pub(crate) struct Hesitant {
     /// Reads wait while this is locked for writing.
     pub(crate) barrier: RwLock<()>,
     pub(crate) reads_begun: AtomicUsize,
+    /// If set, all reads together get only the bytes that are added to this, first come first served.
+    pub(crate) link_bytes: Mutex<Option<Arc<Semaphore>>>,
+    /// How many reads have come to that link.
+    pub(crate) reads_at_link: AtomicUsize,
     pub(crate) paths_read: Mutex<Vec<Path>>,
     /// Those of which only the size was asked.
     pub(crate) paths_measured: Mutex<Vec<Path>>,
@@ -43,6 +47,8 @@ pub(crate) struct Hesitant {
     pub(crate) rotten: Mutex<Option<Path>>,
     /// Listings fail.
     pub(crate) is_unlistable: AtomicBool,
+    /// Only those of this prefix do.
+    pub(crate) unlistable_prefix: Mutex<Option<&'static str>>,
     /// Listings miss every object whose path has this, as they can while it is being replaced.
     pub(crate) unlisted: Mutex<Option<&'static str>>,
     pub(crate) at_next_listing: Mutex<Option<Box<dyn FnOnce() + Send>>>,
@@ -125,7 +131,18 @@ impl ObjectStore for Hesitant {
             self.reads_stuck.fetch_add(1, Ordering::Relaxed);
             std::future::pending::<()>().await;
         }
-        hesitate(self.objects.get_opts(path, how)).await
+        let object = hesitate(self.objects.get_opts(path, how)).await?;
+        let link_bytes = self.link_bytes.lock().unwrap().clone();
+        if let Some(link_bytes) = link_bytes {
+            let mut sent = std::pin::pin!(link_bytes.acquire_many(object.meta.size as u32).fuse());
+            let at_once = (&mut sent).now_or_never();
+            self.reads_at_link.fetch_add(1, Ordering::Relaxed);
+            match at_once {
+                Some(sent) => sent.unwrap().forget(),
+                None => sent.await.unwrap().forget(),
+            }
+        }
+        Ok(object)
     }
 
     fn delete_stream(
@@ -146,7 +163,10 @@ impl ObjectStore for Hesitant {
         if let Some(action) = self.at_next_listing.lock().unwrap().take() {
             action();
         }
-        if self.is_unlistable.load(Ordering::Relaxed) {
+        let refused = self.unlistable_prefix.lock().unwrap().map(Path::from);
+        if self.is_unlistable.load(Ordering::Relaxed)
+            || refused.is_some_and(|it| Some(&it) == prefix)
+        {
             return futures::stream::iter([Err(refusal())]).boxed();
         }
         let part = *self.unlisted.lock().unwrap();

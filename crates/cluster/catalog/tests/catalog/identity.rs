@@ -129,6 +129,16 @@ async fn the_cleaner_removes_the_notes_of_served_requests_that_an_earlier_releas
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_cleaner_goes_on_to_other_kinds_of_object_after_a_failure() {
+    let Fixture { catalog, store, .. } = &Fixture::start().await;
+    let note = "served/user/request".into();
+    store.put(&note, "".into()).await.unwrap();
+    *store.unlistable_prefix.lock().unwrap() = Some("labels");
+    catalog.clean(9).await.unwrap_err();
+    store.head(&note).await.unwrap_err();
+}
+
 /// A recorder that is killed may leave a manifest in the store that etcd never got.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rename_leaves_a_run_at_its_length() {

@@ -2,6 +2,7 @@
 //! it; the program's own tests use Ceph.
 
 mod claims;
+mod crowded_link;
 mod dating;
 mod doubled;
 mod doubts;
@@ -11,6 +12,7 @@ mod growing;
 mod held_up;
 mod hesitant;
 mod identity;
+mod index;
 mod kept;
 mod large_manifests;
 mod lone_etcd;

@@ -414,6 +414,18 @@ async fn a_week_of_lengths_is_remembered_to_have_expired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_expired_length_is_known_as_such_after_etcd_has_lost_its_data() {
+    let fixture = Fixture::start().await;
+    let (catalog, mut service) = (&fixture.catalog, Service::start(&fixture.catalog).await);
+    let oldest = service.age(2 * LIFE).await[0].id;
+    assert!(catalog.has_expired(oldest).await.unwrap());
+    fixture.restore(Vec::new()).await;
+    catalog.rebuild().await.unwrap();
+    let is_known = catalog.has_expired(oldest).await.unwrap();
+    contrail_testkit::open_bug("P231", "forgotten", || assert!(is_known, "it is forgotten"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_recording_that_follows_a_step_back_of_the_clock_takes_the_name() {
     let Fixture { catalog, .. } = &Fixture::start().await;
     let mut service = Service::start(catalog).await;

@@ -374,18 +374,28 @@ async fn many_marks_at_once_order_no_rebuild_and_do_not_pile_up_in_the_store() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rebuild_reads_three_objects_of_each_whole_recording() {
-    let fixture = Fixture::start().await;
+    // A write that a slow etcd gets twice can seem to fail, and is then checked against the store.
+    // A lone member is quicker, and answers both copies at about the same time.
+    let mut fixture = Fixture::with_one_member().await;
     for seed in 0..10 {
         Sample::new(seed).upload(&fixture.catalog).await.unwrap();
     }
-    fixture.restore(Vec::new()).await;
-    fixture.store.reads_begun.store(0, Ordering::Relaxed);
-    fixture.store.paths_read.lock().unwrap().clear();
+    // An upload may leave a task behind that uses its store, so the rebuild gets a copy of that.
+    let uploaded = fixture.store.clone();
+    fixture.reset().await;
+    for object in uploaded.list(None).collect::<Vec<_>>().await {
+        let path = object.unwrap().location;
+        if let Ok(found) = uploaded.get(&path).await {
+            fixture.store.put(&path, found.bytes().await.unwrap().into()).await.unwrap();
+        }
+    }
     assert_eq!(fixture.catalog.rebuild().await.unwrap().restored.len(), 10);
     // A run with events before its first message is dated by a chunk.
     let paths = fixture.store.paths_read.lock().unwrap();
     let dated = paths.iter().filter(|path| path.as_ref().contains("/chunks/")).count();
-    assert_eq!(fixture.store.reads_begun.load(Ordering::Relaxed), 30 + dated.min(10));
+    let measured = fixture.store.paths_measured.lock().unwrap();
+    let reads = fixture.store.reads_begun.load(Ordering::Relaxed);
+    assert_eq!(reads, 30 + dated.min(10), "read {paths:?}, and measured {measured:?}");
 }
 
 /// Ada shares a run with Bob, takes that back and holds the run. etcd then goes back to when it was

@@ -1,5 +1,8 @@
 use contrail_peers::PeerId;
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 use super::*;
 use crate::quota::{FairPool, Quotas};
@@ -47,6 +50,27 @@ async fn a_flood_is_refused_until_it_is_stored_and_pages_miss_nothing() {
     let entries = read_all(&log).await;
     assert_eq!(entries.len(), flood + 2);
     assert_eq!(entries.iter().find(|entry| entry.action.user == "ann").unwrap().count, 3);
+}
+
+/// These are the entries whose responses do not wait for the store.
+#[tokio::test(start_paused = true)]
+async fn an_entry_that_just_misses_a_round_is_in_the_store_within_five_seconds() {
+    let wait_put_per_call = Duration::from_millis(400);
+    let config = ThrottleConfig { wait_put_per_call, ..ThrottleConfig::default() };
+    let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+    let log = AuditLog::new("alpha".into(), store.clone(), Ledger::new(store.clone(), PeerId(1)));
+    let action = |request: &str| AuditedAction { request: request.into(), ..Default::default() };
+    log.secure_soon(action("in time"));
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    log.secure_soon(action("too late"));
+    tokio::time::sleep(Duration::from_secs(5)).await;
+
+    let mut stored = String::new();
+    for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        let bytes = store.get(&object.location).await.unwrap().bytes().await.unwrap();
+        stored += &String::from_utf8_lossy(&bytes);
+    }
+    assert!(stored.contains("in time") && stored.contains("too late"), "{stored}");
 }
 
 #[tokio::test]

@@ -321,6 +321,10 @@ async fn subject_of(
     token: &Token,
     request: &mut Request,
 ) -> Result<Option<Subject>, ApiError> {
+    if pattern_of(request).starts_with("/v1/queries") {
+        let key = request.headers().get(IDEMPOTENCY_KEY).cloned();
+        service.check_jobs(token, key.as_ref().map(|key| key.as_bytes())).await?;
+    }
     let is_recording = pattern_of(request).starts_with("/v1/recordings/{");
     if !is_recording && !pattern_of(request).starts_with("/v1/queries/{") {
         return Ok(None);

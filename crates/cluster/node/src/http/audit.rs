@@ -30,6 +30,9 @@ pub(super) const READERS_PATTERN: &str = "/v1/recordings/{id}/readers";
 const UPLOAD_PATTERNS_PREFIX: &str = "/v1/uploads";
 /// All of a token's chunks share one copy in the ledger, so a recorder does not wait for a write on each.
 const CHUNK_ROUTE_PART: &str = "/chunks/";
+/// Each idle recorder sends one every two seconds, which only says that it lives. So a token's share one entry,
+/// with their count, and start no round of the ledger.
+const HEARTBEAT_ROUTE_END: &str = "/heartbeat";
 /// Whoever revokes tokens needs these first, and must not depend on the store. They show nothing of any recording.
 const REVOKERS_ROUTES: [&str; 2] = ["GET /v1/session", "GET /v1/tokens"];
 const REVOKERS_PATIENCE: Duration = Duration::from_secs(1);
@@ -185,6 +188,15 @@ impl<'a> PendingEntry<'a> {
         let Some(log) = self.log.take() else { return response };
         self.note.amend(|action| action.status = response.status().as_u16());
         let (is_read, action) = (self.may_show_data(response.status()), self.take_action());
+        if self.route.ends_with(HEARTBEAT_ROUTE_END)
+            && response.status().is_success()
+            && !action.request.contains("over_by")
+        {
+            let action = by_route(action, &self.route);
+            log.record(action.clone(), self.memory.take());
+            log.announce(action);
+            return response;
+        }
         match self.memory.take() {
             None if is_read => log.record_without_memory(action.clone(), &self.route),
             memory => log.record(action.clone(), memory),
@@ -283,7 +295,7 @@ async fn read_audit_log(
 ) -> Result<Json<AuditPage>, ApiError> {
     // Not for later pages, or each would find the entry of the one before.
     if filter.after.is_none() {
-        let keeper = node.ledger_keeper();
+        let keeper = &node.keeper;
         _ = keeper.merge_own_rounds().await;
         _ = keeper.recover_rounds(&node.roster).await;
     }

@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use contrail_api::{
     Across, ApiError, Direction, KnownSpan, LengthCounts, Newcomer, QueryStatus, RecordingFilter,
-    RecordingList, SAVES_POLL_PERIOD, SAVES_WAIT_MAX, SavedRecording, Token, times_between,
-    unix_nanoseconds,
+    SAVES_POLL_PERIOD, SAVES_WAIT_MAX, SavedRecording, Token, times_between, unix_nanoseconds,
 };
 use contrail_flows::{Demand, Scope, latest_time_asked};
 use contrail_query::{Query, Range};
-use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::extract::{Caller, malformed};
@@ -18,10 +16,9 @@ use super::names;
 use super::recordings::parse;
 use super::views::Turn;
 use crate::access::Subject;
+use crate::lists::RunWindow;
 use crate::queries::{Question, SavedAcross, flow_error};
 use crate::service::{Service, unreadable};
-
-const CHECKS_AT_ONCE: usize = 16;
 
 /// What the user may read and has chosen, at one moment.
 #[derive(Clone)]
@@ -72,8 +69,10 @@ async fn widen(
     let query = alone.first_query(question.query.clone()).map_err(flow_error)?;
 
     let own_claims = service.claims_holding(Subject::Recording(question.recording)).await?;
+    let any = RecordingFilter::default();
     let list_runs = || async {
-        Runs::among(names::readable(service, token).await?, &start, &own_claims, &query, &asked)
+        let (runs, newcomers) = names::runs(service, token, &RunWindow::all(&any)).await?;
+        Runs::among(runs.claims, newcomers, &start, &own_claims, &query, &asked)
     };
     let when_asked = list_runs().await?;
     let mut runs = when_asked.clone();
@@ -104,12 +103,10 @@ async fn widen(
     scope = scope.with_outside(&asked.outside).with_outside(service.outside_networks());
     if own.recording != question.recording {
         scope = scope.asked_about_shorter_length(start.facts.inputs.0);
+        // A fresh length is kept only if somebody uses it. Those of the others are, once the flow reaches them.
+        _ = service.authorize(token, Subject::Recording(own.recording)).await;
     }
 
-    // A length of a growing run is kept only if somebody uses it.
-    let used = Vec::from_iter(scope.growing_lengths());
-    let checks = stream::iter(used).map(|id| service.authorize(token, Subject::Recording(id)));
-    checks.buffer_unordered(CHECKS_AT_ONCE).count().await;
     let claims = scope.recordings().map(|id| parse("claim", held[&id]));
     let claims = claims.collect::<Result<_, _>>()?;
     let across = SavedAcross::new(asked, scope, claims);
@@ -119,7 +116,8 @@ async fn widen(
 impl Runs {
     /// `start` is the length that is asked about, and `own_claims` are those that hold it.
     fn among(
-        RecordingList { recordings, newcomers }: RecordingList,
+        recordings: Vec<SavedRecording>,
+        newcomers: Vec<Newcomer>,
         start: &SavedRecording,
         own_claims: &[String],
         query: &Query,

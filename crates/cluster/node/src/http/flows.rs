@@ -1,7 +1,7 @@
 //! Reading a query that goes across services.
 //!
 //! Such a query looks only into recordings that its user could read when it was asked, so it can tell
-//! nothing of any other. Whoever reads it must still be allowed each recording that it has reached,
+//! nothing of any other. Whoever reads it, be that another user, must be allowed each recording that it has reached,
 //! and each of those gets an entry in the audit log.
 //!
 //! Its legs are stored, and outlive the recordings as any stored answer does. The right to a length that
@@ -44,6 +44,7 @@ const RUN_JSON_BYTES: u64 = 48;
 /// One request for a view of a flow.
 pub(super) struct FlowReader<'a> {
     pub(super) service: &'a dyn Service,
+    pub(super) id: QueryId,
     pub(super) token: Token,
     pub(super) allowance: Allowance,
     pub(super) audit: AuditNote,
@@ -82,8 +83,8 @@ async fn query_flow(
     let id = parse_id(&id)?;
     let across = service.across_of(id).await?;
     let across = across.ok_or_else(|| malformed("this query does not go across services"))?;
-    let reader = FlowReader { service: &*service, token, allowance, audit };
-    let blocks = reader.await_blocks(id).await?;
+    let reader = FlowReader { service: &*service, id, token, allowance, audit };
+    let blocks = reader.await_blocks().await?;
     let turn = Turn::wait(&*service, Caller(reader.token.clone())).await?;
     let (flow, mut outline) = parse_flow(across.clone(), blocks).await?;
     reader.name_recordings(&across, &flow, &mut outline).await?;
@@ -113,13 +114,12 @@ pub(super) async fn refuse_a_flow(service: &dyn Service, id: QueryId) -> Result<
 impl FlowReader<'_> {
     pub(super) async fn events(
         self,
-        id: QueryId,
         across: Arc<SavedAcross>,
         chosen: Chosen,
         mut sifting: Sifting,
         takes_partial: bool,
     ) -> Result<Json<AnswerEvents>, ApiError> {
-        let blocks = self.await_blocks(id).await?;
+        let blocks = self.await_blocks().await?;
         let turn = Turn::wait(self.service, Caller(self.token.clone())).await?;
         let (flow, mut outline) = parse_flow(across.clone(), blocks).await?;
         let gone = self.name_recordings(&across, &flow, &mut outline).await?;
@@ -172,15 +172,17 @@ impl FlowReader<'_> {
     }
 
     /// For what a query that is done tells of its work. It does nothing unless that goes across services.
-    pub(super) async fn check_rights(&self, id: QueryId) -> Result<(), ApiError> {
+    pub(super) async fn check_rights(&self) -> Result<(), ApiError> {
         let check = async {
-            let Some(across) = self.service.across_of(id).await? else { return Ok(()) };
-            let flow = parse_flow(across.clone(), self.await_blocks(id).await?).await?.0;
+            let Some(across) = self.service.across_of(self.id).await? else { return Ok(()) };
+            let flow = parse_flow(across.clone(), self.await_blocks().await?).await?.0;
             self.confirm_rights(&across, &flow.recordings[1..]).await
         };
         match check.await {
             // Its status is then the only place that can say why.
-            Err(error) if error.code == ErrorCode::AnswerLost => Ok(()),
+            Err(error) if error.code == ErrorCode::AnswerLost && self.is_its_user().await? => {
+                Ok(())
+            }
             outcome => outcome,
         }
     }
@@ -224,11 +226,11 @@ impl FlowReader<'_> {
         self.confirm_rights(across, &others).await.map(|()| made)
     }
 
-    async fn await_blocks(&self, id: QueryId) -> Result<Vec<u8>, ApiError> {
-        let FlowReader { service, token, allowance, .. } = self;
+    async fn await_blocks(&self) -> Result<Vec<u8>, ApiError> {
+        let FlowReader { service, id, token, allowance, .. } = self;
         let (memory, right) =
             (service.quotas().open_stream(&token.user)?, allowance.recording.clone());
-        let mut pieces = service.results(token, right, id, SinkRange::default(), memory).await?;
+        let mut pieces = service.results(token, right, *id, SinkRange::default(), memory).await?;
         let mut blocks = Vec::new();
         loop {
             match pieces.next().await {
@@ -256,11 +258,20 @@ impl FlowReader<'_> {
             }
             (found, _) => found.map(|claim| Allowed { name: Some(claim.name), is_gone: false }),
         };
-        let reason = "the flow reached a recording that you may no longer read; ask again";
-        allowed.map_err(|error| match is_absent(error.code) {
-            true => ApiError::new(ErrorCode::Forbidden, reason),
-            false => error,
-        })
+        let reason =
+            "the flow reached a recording that you may not read; have it shared, or ask again";
+        let refusal = || ApiError::new(ErrorCode::Forbidden, reason);
+        match allowed {
+            // Nobody can say any more who might have read one that has been deleted.
+            Ok(Allowed { name: None, .. }) if !self.is_its_user().await? => Err(refusal()),
+            Err(error) if is_absent(error.code) => Err(refusal()),
+            outcome => outcome,
+        }
+    }
+
+    /// An administrator counts as that.
+    async fn is_its_user(&self) -> Result<bool, ApiError> {
+        Ok(self.token.administrator || self.service.status(self.id).await?.user == self.token.user)
     }
 
     /// It costs nothing for a right that the node remembers.

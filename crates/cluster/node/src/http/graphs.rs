@@ -65,8 +65,10 @@ async fn followers(
     let Some(streams) = service.streams() else {
         return Ok(Json(FollowerList { followers: Vec::new() }));
     };
-    let (mut followers, claims) =
-        (streams.followers().await.map_err(unavailable)?, service.recordings(&token, None).await?);
+    let (mut followers, claims) = (
+        streams.followers().await.map_err(unavailable)?,
+        super::names::claims(&*service, &token, Default::default()).await?,
+    );
     let readable = HashSet::<_>::from_iter(claims.iter().map(|claim| &claim.claim));
     followers.retain(|follower| readable.contains(&follower.claim));
     followers.sort_by(|one, other| (&one.claim, &one.policy).cmp(&(&other.claim, &other.policy)));
@@ -103,7 +105,7 @@ async fn unlink(
 ) -> Result<Json<Graph>, ApiError> {
     let (id, policy) = (parse("recording ID", &id)?, parse_policy(&policy)?);
     if !service.has_every_claim(&token.user, id).await? && !token.administrator {
-        let refusal = "only an administrator, or the owner of every claim, may delete a graph";
+        let refusal = "only an administrator, or the owner of every upload of the recording, may delete its graph";
         return Err(ApiError::new(ErrorCode::Forbidden, refusal));
     }
     service.engine().unlink(id, policy).await.map_err(api_error)?;

@@ -132,23 +132,20 @@ async fn answer_events(
     let (query_id, mut sifting) = (parse_id(&id)?, sifting_of(request)?);
     if let Some(across) = service.across_of(query_id).await? {
         if sifting.after.is_some() != after_in.is_some() {
-            return Err(malformed("across services, `after` and `after_in` go together"));
+            return Err(malformed(
+                "for a query across services, give both `after` and `after_in`, or neither",
+            ));
         }
-        let reader = FlowReader { service: &*service, token: caller.0, allowance, audit };
+        let reader =
+            FlowReader { service: &*service, id: query_id, token: caller.0, allowance, audit };
         return reader
-            .events(
-                query_id,
-                across,
-                Chosen { side, with_crossings, after_in },
-                sifting,
-                takes_partial,
-            )
+            .events(across, Chosen { side, with_crossings, after_in }, sifting, takes_partial)
             .await;
     }
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, allowance, &id, None, &turn).await?;
     turn.make(&*service, reading.recording.id, move || {
-        let mut ends = Ends::default();
+        let mut ends = Ends::of(&reading.query);
         let stop = reading.feed(&mut ends)?;
         let (recording, query) = (&reading.recording.open()?, &reading.query);
         let obstacle = Handle::current().block_on(contrail_views::obstacle_to(recording, query));
@@ -207,6 +204,7 @@ async fn answer_decisions(
     }
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, allowance, &id, None, &turn).await?;
+    reading.refuse_ends()?;
     let query = &reading.query;
     let (Observed::Branches { .. }, Grain::Event, Some(span)) =
         (&query.observed, query.grain, query.observed.span())

@@ -9,18 +9,21 @@ mod flow_scope;
 mod flows;
 mod graphs;
 mod investigation;
+mod leaks;
 mod many_recordings;
 mod names;
 mod operations;
 mod outdated_clients;
 mod queries;
 pub(crate) mod recordings;
+mod reruns;
 mod results;
 mod server;
 mod sign_on;
 mod times;
 mod tokens;
 mod views;
+mod watches;
 
 use std::sync::Arc;
 
@@ -83,11 +86,13 @@ fn shared_routes() -> SharedRoutes {
         .merge(queries::routes())
         .merge(results::routes())
         .merge(explanations::routes())
+        .merge(reruns::routes())
         .merge(flows::routes())
         .merge(many_recordings::routes())
         .merge(graphs::routes())
         .merge(views::routes())
         .merge(investigation::routes())
+        .merge(leaks::routes())
         .merge(operations::shared_routes())
 }
 
@@ -97,6 +102,7 @@ fn cluster_routes() -> Routes {
         .merge(tokens::routes())
         .merge(operations::routes())
         .merge(audit::routes())
+        .merge(watches::routes())
 }
 
 /// Those that need no token.

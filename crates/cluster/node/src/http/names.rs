@@ -1,9 +1,11 @@
 //! Recordings' names in requests.
 
-use contrail_api::{ApiError, Big, Newcomer, Readable, RecordingList, Token};
+use contrail_api::{ApiError, Big, Newcomer, Readable, RecordingFilter, SavedRecording, Token};
 use contrail_recording::RecordingId;
 
 use super::recordings::parse;
+use crate::lists::{RunWindow, Runs};
+use crate::quota::Permit;
 use crate::rollbacks::EtcdCheck;
 use crate::service::Service;
 
@@ -17,43 +19,53 @@ pub(super) async fn resolve(
     if let Ok(id) = wanted.parse() {
         return Ok(id);
     }
-    let turn = service.quotas().lists.empty_permit(&token.user);
-    turn.resize(1).await?;
-    let newest = service.recordings(token, None).await?;
-    let by_digits = match RecordingId::may_begin_with(wanted) {
-        true => service.recordings(token, Some(wanted)).await?,
-        false => Vec::new(),
-    };
+    let readable = Readable::find(wanted, |filter| claims(service, token, filter)).await?;
     // An etcd that has gone back would give an older length, or none.
     service.check_etcd(EtcdCheck::Fresh).await?;
-    let named = Readable { newest, by_digits }.resolve(&token.user, wanted)?;
+    let named = readable.resolve(&token.user, wanted)?;
     parse("recording ID", &named.claim.id)
 }
 
-/// The runs that the token may read, for a question about many.
-pub(super) async fn readable(
+/// Those that fit, and that the token may read. The caller must check etcd afterwards.
+pub(super) async fn claims(
     service: &dyn Service,
     token: &Token,
-) -> Result<RecordingList, ApiError> {
-    let turn = service.quotas().lists.empty_permit(&token.user);
-    turn.resize(1).await?;
-    let list = all_runs(service, token, None).await?;
-    // An etcd that has gone back may lack a recording, or have a reader who has been removed.
-    service.check_etcd(EtcdCheck::Fresh).await?;
-    Ok(list)
+    filter: RecordingFilter,
+) -> Result<Vec<SavedRecording>, ApiError> {
+    let _turn = turn_to_list(service, token).await?;
+    Ok(service.recordings(token, &filter).await?.recordings)
 }
 
-/// The caller has a turn among the lists. With `digits`, claims come at the lengths whose IDs begin so.
-pub(super) async fn all_runs(
+/// For a question about many runs: some that the token may read, and all its newcomers.
+pub(super) async fn runs(
     service: &dyn Service,
     token: &Token,
-    digits: Option<&str>,
-) -> Result<RecordingList, ApiError> {
+    window: &RunWindow<'_>,
+) -> Result<(Runs, Vec<Newcomer>), ApiError> {
     // In this order, a run whose first save comes in between is in both lists, and not in neither.
-    let newcomers = service.newcomers(token).await?;
-    let recordings = service.recordings(token, digits).await?;
+    let newcomers = newcomers(service, token).await?;
+    let turn = turn_to_list(service, token).await?;
+    let runs = service.runs(token, window).await?;
+    drop(turn);
+    // An etcd that has gone back may lack a recording, or have a reader who has been removed.
+    service.check_etcd(EtcdCheck::Fresh).await?;
+    let newcomers = unsaved(newcomers, &runs.claims);
+    Ok((runs, newcomers))
+}
+
+/// A list may have every claim, which takes tens of megabytes.
+pub(super) async fn turn_to_list(service: &dyn Service, token: &Token) -> Result<Permit, ApiError> {
+    let turn = service.quotas().lists.empty_permit(&token.user);
+    turn.resize(1).await.map(|()| turn)
+}
+
+/// Read them before the claims, and then drop those that are [no longer](unsaved).
+pub(super) async fn newcomers(
+    service: &dyn Service,
+    token: &Token,
+) -> Result<Vec<Newcomer>, ApiError> {
     let nanoseconds = |milliseconds: u64| Big(milliseconds.saturating_mul(1_000_000));
-    let newcomers = newcomers.into_iter().map(|newcomer| Newcomer {
+    let newcomers = service.newcomers(token).await?.into_iter().map(|newcomer| Newcomer {
         claim: newcomer.upload.to_string(),
         name: newcomer.label.name,
         labels: newcomer.label.tags,
@@ -61,6 +73,10 @@ pub(super) async fn all_runs(
         over_by: newcomer.over_by.map(Big),
         stands_for_others: newcomer.stands_for_others,
     });
-    let is_unsaved = |it: &Newcomer| recordings.iter().all(|saved| saved.claim != it.claim);
-    Ok(RecordingList { newcomers: newcomers.filter(is_unsaved).collect(), recordings })
+    Ok(newcomers.collect())
+}
+
+pub(super) fn unsaved(mut newcomers: Vec<Newcomer>, saved: &[SavedRecording]) -> Vec<Newcomer> {
+    newcomers.retain(|newcomer| saved.iter().all(|claim| claim.claim != newcomer.claim));
+    newcomers
 }

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use contrail_api::{ApiError, ClusterView, ErrorCode, LoadPage, LoadRequest};
 use utoipa_axum::routes;
 
-use super::extract::{Administrator, Parameters};
+use super::extract::{Administrator, Caller, Parameters};
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 use crate::health::HealthCondition;
@@ -47,7 +47,7 @@ async fn readiness(State(node): State<Arc<Node>>) -> Result<&'static str, ApiErr
     node.health.give_way().await;
     node.watchdog.check()?;
     check_etcd_has_room(&node)?;
-    let unready = || unavailable("this node is out of touch with etcd");
+    let unready = || unavailable("this node has lost contact with etcd");
     node.roster.is_ready().then_some("ready\n").ok_or_else(unready)
 }
 
@@ -96,9 +96,12 @@ async fn cluster_load(
 /// This node's metrics, for Prometheus.
 #[utoipa::path(get, path = "/metrics", tag = "operations",
     responses((status = OK, body = String), (status = "default", body = ApiError)))]
-async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+async fn metrics(State(node): State<Arc<Node>>, Caller(token): Caller) -> impl IntoResponse {
     let content_type = "text/plain; version=0.0.4; charset=utf-8";
-    ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&node).await)
+    (
+        [(header::CONTENT_TYPE, content_type)],
+        crate::metrics::render(&node, token.administrator).await,
+    )
 }
 
 /// Empties this node's caches of chunks and summaries, apart from the summaries that running

@@ -16,7 +16,7 @@ use super::audit::AuditNote;
 use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
 use super::flows::{FlowReader, refuse_a_flow};
 use super::times::parse_query;
-use super::{Shared, SharedRoutes, flow_scope, names};
+use super::{Shared, SharedRoutes, flow_scope, leaks, names};
 use crate::access::Subject;
 use crate::queries::{PAGE_MEMORY_BYTES, Question, unknown_query};
 
@@ -47,13 +47,7 @@ async fn submit_query(
     headers: HeaderMap,
     JsonBody(request): JsonBody<NewQuery>,
 ) -> Result<Json<QueryStatus>, ApiError> {
-    let own_key = rand::random::<[u8; 16]>();
-    let key = headers.get(IDEMPOTENCY_KEY).map_or(&own_key[..], |key| key.as_bytes());
-    if !(1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len()) {
-        return Err(malformed(format!(
-            "an idempotency key has 1 to {IDEMPOTENCY_KEY_BYTES_MAX} bytes"
-        )));
-    }
+    let key = &idempotency_key(&headers)?;
     let recording = match names::resolve(&*service, &token, &request.recording).await {
         // A repeat is answered though its name has been given up since.
         Err(error) if error.code == ErrorCode::UnknownRecording => {
@@ -63,9 +57,16 @@ async fn submit_query(
     };
     // An error may tell of the recording too, as when it ran.
     let query = parse_query(&*service, &token, recording, &request.query).await;
-    audit.amend(|action| action.detail = query.as_ref().ok().map(|query| query.to_json()));
+    let detail = query.as_ref().ok().map(|query| match &request.matching {
+        Some(pattern) => format!("{} matching {:?}", query.to_json(), pattern.expression),
+        None => query.to_json(),
+    });
+    audit.amend(|action| action.detail = detail);
     audit.name(&*service, Subject::Recording(recording)).await?;
-    let query = query?;
+    let mut query = query?;
+    if let Some(pattern) = request.matching {
+        query.sources = leaks::narrow(&*service, &token, recording, query.sources, pattern).await?;
+    }
     let question = Question { recording, query, cold: request.cold, across: None };
     let status = match request.across {
         Some(across) => flow_scope::submit(&*service, &token, key, question, across).await?,
@@ -98,15 +99,15 @@ async fn query_status(
     Extension(audit): Extension<AuditNote>,
     Path(id): Path<String>,
 ) -> Result<Json<QueryStatus>, ApiError> {
-    let reader = FlowReader { service: &*service, token, allowance, audit };
-    Ok(Json(status_for(reader, parse_id(&id)?).await?))
+    let reader = FlowReader { service: &*service, id: parse_id(&id)?, token, allowance, audit };
+    Ok(Json(status_for(reader).await?))
 }
 
 /// A flow tells of every recording that it has reached.
-async fn status_for(reader: FlowReader<'_>, id: QueryId) -> Result<QueryStatus, ApiError> {
-    let status = reader.service.status(id).await?;
+async fn status_for(reader: FlowReader<'_>) -> Result<QueryStatus, ApiError> {
+    let status = reader.service.status(reader.id).await?;
     if status.across.is_some() && status.answer.is_some() && !reader.token.administrator {
-        reader.check_rights(id).await?;
+        reader.check_rights().await?;
     }
     Ok(status)
 }
@@ -139,7 +140,7 @@ async fn query_trace(
     let id = parse_id(&id)?;
     if service.across_of(id).await?.is_some() {
         let allowance = allowance.clone();
-        status_for(FlowReader { service: &*service, token, allowance, audit }, id).await?;
+        status_for(FlowReader { service: &*service, id, token, allowance, audit }).await?;
     }
     allowance.reserve(PAGE_MEMORY_BYTES).await?;
     let trace = service.trace(id).await?;
@@ -190,6 +191,15 @@ async fn query_ranges(
     refuse_a_flow(&*service, id).await?;
     let division = service.division(id, allowance.recording).await?;
     Ok(Json(RangeList { ranges: division.split(count) }))
+}
+
+/// A request that has none gets a fresh one.
+pub(super) fn idempotency_key(headers: &HeaderMap) -> Result<Vec<u8>, ApiError> {
+    let own_key = rand::random::<[u8; 16]>();
+    let key = headers.get(IDEMPOTENCY_KEY).map_or(&own_key[..], |key| key.as_bytes());
+    let rule =
+        || malformed(format!("an idempotency key has 1 to {IDEMPOTENCY_KEY_BYTES_MAX} bytes"));
+    (1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len()).then(|| key.into()).ok_or_else(rule)
 }
 
 pub(super) fn parse_id(text: &str) -> Result<QueryId, ApiError> {

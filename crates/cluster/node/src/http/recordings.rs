@@ -28,9 +28,10 @@ use utoipa_axum::routes;
 use super::admission::Allowance;
 use super::audit::AuditNote;
 use super::extract::{Administrator, Caller, JsonBody, Parameters, Path, RawBody, malformed};
-use super::{Routes, Shared, SharedRoutes};
+use super::{Routes, Shared, SharedRoutes, names};
 use crate::Node;
 use crate::access::{Subject, adds_readers, check_readers};
+use crate::lists::RunWindow;
 use crate::rollbacks::EtcdCheck;
 
 /// A hash, its text, and that text in the response.
@@ -144,13 +145,11 @@ async fn note_heartbeat(
 ) -> Result<Json<Heartbeat>, ApiError> {
     let upload = parse("upload ID", &id)?;
     let kept_past = node.limits.kept_past_seconds.map(Duration::from_secs);
-    let keep_from = node.storage.catalog.note_heartbeat(upload, &user(caller), kept_past).await;
+    let idleness =
+        instructions.zip(idle_at).map(|(count, time)| (InstructionCount(count.0), time.0));
+    let (catalog, user) = (&node.storage.catalog, user(caller));
+    let keep_from = catalog.note_heartbeat_with(upload, &user, kept_past, idleness).await;
     let keep_from = Big(keep_from.map_err(refusal)?.0);
-    if let Some((Big(time), Big(instructions))) = idle_at.zip(instructions) {
-        let noted =
-            node.storage.catalog.note_idleness(upload, InstructionCount(instructions), time);
-        noted.await.map_err(refusal)?;
-    }
     if let Some(Big(time)) = over_by {
         node.storage.catalog.note_end(upload, time).await.map_err(refusal)?;
     }
@@ -190,7 +189,7 @@ async fn put_manifest(
     Extension(audit): Extension<AuditNote>,
     allowance: Allowance,
     Path(id): Path<String>,
-    Parameters(ManifestOptions { last, fresh }): Parameters<ManifestOptions>,
+    Parameters(ManifestOptions { last, fresh, frequent }): Parameters<ManifestOptions>,
     RawBody(manifest): RawBody<MAX_MANIFEST_BYTES>,
 ) -> Result<Json<SavedRecording>, ApiError> {
     allowance.try_reserve(contrail_catalog::bytes_to_finish(manifest.len() as u64))?;
@@ -199,20 +198,21 @@ async fn put_manifest(
     node.check_etcd(EtcdCheck::Fresh).await?;
     let role = match (last, fresh) {
         (Some(true), _) => Role::Last,
+        (_, Some(true)) if frequent == Some(true) => Role::Frequent,
         (_, Some(true)) => Role::Fresh,
         _ => Role::Length,
     };
     let entry =
         node.storage.catalog.finish_as(upload, &user, manifest, role).await.map_err(refusal)?;
-    if role != Role::Fresh {
+    if !role.is_fresh() {
         tracing::info!(recording = %entry.length.id, %upload, user = user.name, "saved a recording");
     }
-    tokio::spawn(crate::graphs::link_uploaded(node.clone(), token, entry.clone()));
+    let is_asked_about = crate::graphs::link_saved(&node, token, &entry).await;
     audit.amend(|action| {
         action.recording = Some(entry.length.id.to_string());
         action.claims = vec![entry.folder.to_string()];
     });
-    Ok(Json(node.access.show(entry).freshest()))
+    Ok(Json(SavedRecording { is_asked_about, ..node.access.show(entry).freshest() }))
 }
 
 /// Lists the claims that the caller may read, the oldest first.
@@ -224,16 +224,28 @@ async fn list_recordings(
     allowance: Allowance,
     Parameters(filter): Parameters<RecordingFilter>,
 ) -> Result<Response, ApiError> {
-    let digits = filter.id.as_deref();
-    if !digits.is_none_or(RecordingId::may_begin_with) {
+    if !filter.id.as_deref().is_none_or(RecordingId::may_begin_with) {
         return Err(malformed("`id` must be six or more first digits of an ID"));
+    } else if filter.limit == Some(0) {
+        return Err(malformed("`limit` must be at least 1"));
+    } else if filter.id.is_some() && (filter.limit.is_some() || filter.start.is_some()) {
+        return Err(malformed("a list by `id` has no pages"));
+    }
+    let mut newcomers = Vec::new();
+    if filter.start.is_none() && filter.id.is_none() {
+        newcomers = names::newcomers(&*service, &token).await?;
+        newcomers.retain(|newcomer| filter.fits_newcomer(newcomer));
     }
     // The turn covers the list until its response has room among the bodies.
-    let turn = service.quotas().lists.empty_permit(&token.user);
-    turn.resize(1).await?;
-    let mut list = super::names::all_runs(&*service, &token, digits).await?;
-    list.recordings.retain(|claim| filter.fits(claim));
-    list.newcomers.retain(|newcomer| filter.fits_newcomer(newcomer));
+    let _turn = names::turn_to_list(&*service, &token).await?;
+    let list = match filter.to_search {
+        Some(true) => {
+            let window = RunWindow { heard_since: Some(0), ..RunWindow::all(&filter) };
+            service.runs(&token, &window).await?.claims.into()
+        }
+        _ => service.recordings(&token, &filter).await?,
+    };
+    let list = RecordingList { newcomers: names::unsaved(newcomers, &list.recordings), ..list };
     let response = Json(list).into_response();
     allowance.reserve(response.body().size_hint().lower()).await?;
     Ok(response)
@@ -530,6 +542,7 @@ pub(crate) fn saved(
         fresh,
         saved_until: saved_until.map(Big),
         over_by: over_by.map(Big),
+        is_asked_about: false,
         claim: folder.to_string(),
         version: label.version,
         name: label.name,

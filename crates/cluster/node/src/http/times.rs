@@ -64,11 +64,12 @@ async fn known_span(
     token: &Token,
     recording: &Recording,
 ) -> Result<KnownSpan, ApiError> {
-    let claims = match recording.facts().end {
-        Ending::CutShort => super::names::readable(service, token).await?.recordings,
-        _ => Vec::new(),
-    };
-    let lifetime = SavedRecording::lifetime_of(&recording.id().to_string(), &claims);
+    let mut lifetime = Lifetime::default();
+    if recording.facts().end == Ending::CutShort {
+        let list = |filter| super::names::claims(service, token, filter);
+        lifetime = SavedRecording::lifetime_of(&recording.id().to_string(), list).await?;
+        service.check_etcd(crate::rollbacks::EtcdCheck::Fresh).await?;
+    }
     KnownSpan::of_recording(recording, lifetime).await.map_err(unreadable)
 }
 

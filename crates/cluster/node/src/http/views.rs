@@ -30,13 +30,17 @@ use super::times::{times_in, times_of_run};
 use super::{Shared, SharedRoutes};
 use crate::inspections::refusal;
 use crate::interest::Interest;
-use crate::quota::{FairPool, Permit};
+use crate::quota::{FairPool, Permit, SHARES_PER_VIEW};
 use crate::service::{Pieces, Service, unless_deleted, unreadable};
 use crate::stored::unavailable;
 
 const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
 /// An honest view reads for seconds. A forged index could keep one busy for hours.
 const WORKING_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// A search that reads no more than this takes only one share of a view.
+const SMALL_SEARCH_BYTES_MAX: u64 = contrail_views::VIEW_BYTES_MAX / SHARES_PER_VIEW / 3;
+const EVENT_BYTES: u64 = size_of::<contrail_machine::Event>() as u64;
 
 /// The right to make one view. Take it before opening the recording, so that requests which are only
 /// waiting hold none.
@@ -45,6 +49,13 @@ pub(super) struct Turn {
     token: Token,
     interest: Interest,
     request: DropGuard,
+}
+
+/// A search of one recording that has its turn.
+pub(super) struct OpenSearch {
+    turn: Turn,
+    recording: Recording,
+    search: Search,
 }
 
 /// For a view whose thread needs an executor.
@@ -140,44 +151,67 @@ async fn search_events(
     Path(id): Path<String>,
     Parameters(request): Parameters<EventSearch>,
 ) -> Result<Json<EventPage>, ApiError> {
-    search_one_recording(&*service, caller, &id, request).await
+    let token = caller.0.clone();
+    let open = OpenSearch::begin(&*service, caller, &id, request).await?;
+    let gaps = super::times::gaps_in(&*service, &token, &open.recording, open.search.times).await?;
+    let page = open.page(&*service).await?;
+    let unsaved_after = gaps.unsaved_after.filter(|_| page.next.is_none());
+    Ok(Json(EventPage { expired_before: gaps.expired_before, unsaved_after, ..page }))
 }
 
-/// The caller's access must have been checked.
-pub(super) async fn search_one_recording(
-    service: &dyn Service,
-    caller: Caller,
-    id: &str,
-    request: EventSearch,
-) -> Result<Json<EventPage>, ApiError> {
-    let EventSearch { side, from, to, first_channel, last_channel, start, .. } = request;
-    let matching = Matching {
-        ignores_case: request.ignore_case == Some(true),
-        whole_words: request.whole_word == Some(true),
-    };
-    let mut filter = event_filter(request.contains, request.matches, matching, request.peer)?;
-    let channels = channels(first_channel.unwrap_or(0), last_channel.unwrap_or(u32::MAX))?;
-    let token = caller.0.clone();
-    let turn = Turn::wait(service, caller).await?;
-    let recording = turn.open(service, id).await?;
-    if matching.whole_words {
-        filter.needle.use_filters(service.engine().word_filters(recording.id()).await);
+impl OpenSearch {
+    /// The caller's access must have been checked.
+    pub(super) async fn begin(
+        service: &dyn Service,
+        caller: Caller,
+        id: &str,
+        request: EventSearch,
+    ) -> Result<OpenSearch, ApiError> {
+        let EventSearch { side, from, to, first_channel, last_channel, start, .. } = request;
+        let matching = Matching {
+            ignores_case: request.ignore_case == Some(true),
+            whole_words: request.whole_word == Some(true),
+        };
+        let channels = channels(first_channel.unwrap_or(0), last_channel.unwrap_or(u32::MAX))?;
+        let views = &service.quotas().views;
+        // An expression's own tables can take megabytes.
+        let shares = if request.matches.is_some() { SHARES_PER_VIEW } else { 1 };
+        let mut filter = event_filter(request.contains, request.matches, matching, request.peer)?;
+        let mut turn = Turn::wait_in(views, shares, Caller(caller.0.clone())).await?;
+        let mut recording = turn.open(service, id).await?;
+        let times = times_in(&recording, from, to).await?;
+        let times = contrail_api::with_clock_lead(times, recording.facts().clock_lead);
+        // The peer of an event may be named anywhere before it.
+        let read = if filter.peers.is_some() { Range { first: 0, ..times } } else { times };
+        if shares < SHARES_PER_VIEW && bytes_within(&recording, read) > SMALL_SEARCH_BYTES_MAX {
+            drop((turn, recording));
+            turn = Turn::wait(service, caller).await?;
+            recording = turn.open(service, id).await?;
+        }
+        if matching.whole_words {
+            filter.needle.use_filters(service.engine().word_filters(recording.id()).await);
+        }
+        let sides = side.map_or(vec![Side::Inputs, Side::Outputs], |side| vec![side_of(side)]);
+        let search = Search { sides, times, channels, filter, start: start.unwrap_or_default().0 };
+        Ok(OpenSearch { turn, recording, search })
     }
-    let times = times_in(&recording, from, to).await?;
-    let search = Search {
-        sides: side.map_or(vec![Side::Inputs, Side::Outputs], |side| vec![side_of(side)]),
-        times: contrail_api::with_clock_lead(times, recording.facts().clock_lead),
-        channels,
-        filter,
-        start: start.unwrap_or_default().0,
-    };
-    let gaps = super::times::gaps_in(service, &token, &recording, search.times).await?;
-    turn.make(service, recording.id(), move || {
-        let page = contrail_views::search(&recording, &search).map_err(unreadable)?;
-        let unsaved_after = gaps.unsaved_after.filter(|_| page.next.is_none());
-        Ok(EventPage { expired_before: gaps.expired_before, unsaved_after, ..page })
-    })
-    .await
+
+    /// It says nothing of the times that the recording lacks.
+    pub(super) async fn page(self, service: &dyn Service) -> Result<EventPage, ApiError> {
+        let (id, OpenSearch { turn, recording, search }) = (self.recording.id(), self);
+        let find = move || contrail_views::search(&recording, &search).map_err(unreadable);
+        Ok(turn.make(service, id, find).await?.0)
+    }
+}
+
+/// Of the blocks of the index that have events in these `times`, with those events' bytes.
+fn bytes_within(recording: &Recording, times: Range) -> u64 {
+    let blocks = [Side::Inputs, Side::Outputs].into_iter().flat_map(|it| recording.outlines(it));
+    let span = |range: Range| range.last.saturating_sub(range.first).saturating_add(1);
+    let bytes = blocks.filter(|block| block.times.overlaps(times)).map(|block| {
+        span(block.numbers).saturating_mul(EVENT_BYTES).saturating_add(span(block.positions))
+    });
+    bytes.fold(0, u64::saturating_add)
 }
 
 /// Reads one event, or up to 8 KiB of it.
@@ -219,6 +253,7 @@ async fn answer_page(
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, allowance, &id, request.first_sink, &turn).await?;
     turn.make(&*service, reading.recording.id, move || {
+        reading.refuse_ends()?;
         let first_source = request.first_source.unwrap_or_default().0;
         let awaited_source = request.drawing_on.map(|source| source.0);
         let mut reader = PageReader::new(reading.grain_of_outputs()?, awaited_source, first_source);
@@ -242,7 +277,7 @@ async fn answer_picture(
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, allowance, &id, first_sink, &turn).await?;
     turn.make(&*service, reading.recording.id, move || {
-        let (mut reader, grain) = (PictureReader::default(), reading.grain_of_outputs()?);
+        let (mut reader, grain) = (PictureReader::of(&reading.query), reading.grain_of_outputs()?);
         let stop = reading.feed(&mut reader)?;
         reader
             .finish(
@@ -279,6 +314,11 @@ impl Reading {
             is_running: status.state == QueryState::Running,
             interest: turn.interest.clone(),
         })
+    }
+
+    pub(super) fn refuse_ends(&self) -> Result<(), ApiError> {
+        let advice = "this query asks only for its `ends`; ask for its `events` or its `picture`";
+        if self.query.ends { Err(malformed(advice)) } else { Ok(()) }
     }
 
     fn grain_of_outputs(&self) -> Result<Grain, ApiError> {
@@ -324,7 +364,7 @@ impl Closed {
 
 impl Turn {
     pub(super) async fn wait(service: &dyn Service, caller: Caller) -> Result<Turn, ApiError> {
-        Turn::wait_in(&service.quotas().views, caller).await
+        Turn::wait_in(&service.quotas().views, SHARES_PER_VIEW, caller).await
     }
 
     /// For a view that only waits for a replay, which may take minutes. It holds up no other view meanwhile.
@@ -332,7 +372,7 @@ impl Turn {
         service: &dyn Service,
         caller: Caller,
     ) -> Result<Turn, ApiError> {
-        Turn::wait_in(&service.quotas().inspections, caller).await
+        Turn::wait_in(&service.quotas().inspections, 1, caller).await
     }
 
     pub(super) fn user(&self) -> &str {
@@ -344,8 +384,13 @@ impl Turn {
         Inspector { service, user, interest, slot: self.slot.clone() }
     }
 
-    async fn wait_in(pool: &FairPool, Caller(token): Caller) -> Result<Turn, ApiError> {
-        let (slot, (interest, request)) = (take_slot(pool, &token.user).await?, Interest::new());
+    async fn wait_in(
+        pool: &FairPool,
+        shares: u64,
+        Caller(token): Caller,
+    ) -> Result<Turn, ApiError> {
+        let slot = take_slot(pool, shares, &token.user).await?;
+        let (interest, request) = Interest::new();
         Ok(Turn { slot: Arc::new(slot.into()), token, interest, request })
     }
 
@@ -395,19 +440,20 @@ impl Inspector {
         replay: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
         let (quotas, user) = (self.service.quotas(), &self.user);
-        let move_to =
-            async |pool| take_slot(pool, user).await.map(|slot| *self.slot.lock().unwrap() = slot);
+        let move_to = async |pool, shares| {
+            take_slot(pool, shares, user).await.map(|slot| *self.slot.lock().unwrap() = slot)
+        };
         self.interest.block_on(async {
-            move_to(&quotas.inspections).await?;
+            move_to(&quotas.inspections, 1).await?;
             let found = replay.await?;
-            move_to(&quotas.views).await.map(|()| found)
+            move_to(&quotas.views, SHARES_PER_VIEW).await.map(|()| found)
         })?
     }
 }
 
-async fn take_slot(pool: &FairPool, user: &str) -> Result<Permit, ApiError> {
+async fn take_slot(pool: &FairPool, shares: u64, user: &str) -> Result<Permit, ApiError> {
     let slot = pool.empty_permit(user);
-    slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
+    slot.resize(shares).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
     Ok(slot)
 }
 

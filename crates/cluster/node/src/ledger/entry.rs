@@ -18,6 +18,11 @@ pub(crate) enum Entry {
     Token(Box<TokenEntry>),
     Division(DivisionEntry),
     Demotion(Demotion),
+    /// etcd had this query in a later era than its first, so users may have seen it then.
+    Presence {
+        subject: String,
+        era: Era,
+    },
     /// The subject has expired, so all of its entries are void.
     Tombstone {
         subject: String,
@@ -33,7 +38,8 @@ pub(crate) struct Summary {
     /// Of a subject's entries in one [slot](Stage::slot), only the highest version is kept.
     pub(crate) version: Vec<u64>,
     /// A query's idempotency key, and the era in which the query was first saved. A rebuild enters every query
-    /// that was acknowledged, so one whose key made another in a later era was not, and is void.
+    /// that was acknowledged, and stores its [presence](Entry::Presence). So if the key made another query in
+    /// an era that did not have this one, nobody was told of this one, and it is void.
     pub(crate) request: Option<(String, Era)>,
     /// Orders the entries of one stage as they are entered.
     pub(crate) unix_milliseconds: u64,
@@ -53,7 +59,8 @@ pub(crate) enum Stage {
     Running,
     /// It adds something to a subject, which etcd must have by then.
     Amendment,
-    /// It is never entered.
+    /// This and the next are never entered.
+    Presence,
     Tombstone,
 }
 
@@ -79,6 +86,12 @@ impl Entry {
             Entry::Token(token) => token.summary(),
             Entry::Division(division) => division.summary(),
             Entry::Demotion(demotion) => demotion.summary(),
+            Entry::Presence { subject, era } => Summary {
+                subject: subject.clone(),
+                stage: Stage::Presence,
+                version: vec![era.revision(0) as u64],
+                ..Summary::default()
+            },
             Entry::Tombstone { subject, unix_seconds } => Summary {
                 subject: subject.clone(),
                 stage: Stage::Tombstone,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use contrail_api::ApiError;
+use contrail_etcd::Era;
 use futures::{StreamExt, stream};
 
 use super::entry::{Entry, Stage, Summary, sound_lines};
@@ -22,6 +23,7 @@ pub(super) struct Index {
     pub(super) unread_rounds: Vec<Name>,
     /// Only for the first listing, since a busy cluster's rounds come and go faster than they can be read.
     reads_rounds: bool,
+    left_out: Vec<Name>,
 }
 
 pub(super) struct Line {
@@ -40,6 +42,22 @@ impl Index {
     /// It will have every entry that was stored before its first refresh.
     pub(super) fn with_rounds() -> Index {
         Index { reads_rounds: true, ..Index::default() }
+    }
+
+    /// The same, but it takes these objects for empty.
+    pub(super) fn leaving_out(names: Vec<Name>) -> Index {
+        let objects = names.iter().map(|name| (name.clone(), Vec::new())).collect();
+        Index { objects, left_out: names, ..Index::with_rounds() }
+    }
+
+    /// In the next refresh.
+    pub(super) fn include_rounds(&mut self) {
+        self.reads_rounds = true;
+    }
+
+    /// Likewise.
+    pub(super) fn include_left_out(&mut self) {
+        self.left_out.drain(..).for_each(|name| _ = self.objects.remove(&name));
     }
 
     /// Reads the objects that are new, and forgets those that have gone.
@@ -96,12 +114,29 @@ impl Index {
         for (key, era) in summaries().flat_map(|summary| &summary.request) {
             latest.entry(key).and_modify(|latest| *latest = era.max(*latest)).or_insert(era);
         }
+        let presences = self.presences();
+        let is_void = |summary: &Summary| {
+            let Some((key, first)) = &summary.request else { return false };
+            presences.get(&*summary.subject).unwrap_or(first) < latest[key]
+        };
         let has_expired = |summary: &&Summary| {
             summary.stage == Stage::Tombstone
                 || summary.has_expired_by(self.now_unix_seconds)
-                || summary.request.as_ref().is_some_and(|(key, era)| era < latest[key])
+                || is_void(summary)
         };
         summaries().filter(has_expired).map(|summary| &*summary.subject).collect()
+    }
+
+    /// For each query that has a [presence](Entry::Presence), the era of the latest.
+    pub(super) fn presences(&self) -> HashMap<&str, Era> {
+        let mut latest = HashMap::<&str, Era>::new();
+        for Summary { subject, stage, version, .. } in self.places().map(|it| &it.line.summary) {
+            if *stage == Stage::Presence {
+                let era = latest.entry(subject).or_default();
+                *era = Era::of(version[0] as i64).max(*era);
+            }
+        }
+        latest
     }
 
     /// The entries that etcd should have.

@@ -18,9 +18,9 @@ use tokio::time::{Instant, sleep};
 use super::compaction::compact;
 use super::index::{Index, fetch};
 use super::objects::Name;
-use super::{Entry, Ledger, Summary, shares};
+use super::{Entry, Ledger, Stage, Summary, shares};
 use crate::audit::AuditLog;
-use crate::queries::{lost_jobs, restore_jobs, unix_milliseconds};
+use crate::queries::{JobEntry, lost_jobs, restore_jobs, unix_milliseconds};
 use crate::stored::unavailable;
 use crate::tokens::{self, Tokens};
 
@@ -34,6 +34,7 @@ const FULL_COMPARISON_INTERVAL: Duration = Duration::from_secs(600);
 const BATCH_BYTES: usize = 8 << 20;
 const DIVISIONS_AT_ONCE: usize = 100;
 
+#[derive(Clone)]
 pub(crate) struct Keeper {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) audit: Arc<AuditLog>,
@@ -56,6 +57,17 @@ pub(crate) struct Survey {
 }
 
 impl Keeper {
+    pub(crate) fn new(
+        ledger: &Arc<Ledger>,
+        audit: &Arc<AuditLog>,
+        catalog: &Catalog,
+        etcd: &Etcd,
+        tokens: &Arc<Tokens>,
+    ) -> Keeper {
+        let (ledger, audit, tokens) = (ledger.clone(), audit.clone(), tokens.clone());
+        Keeper { ledger, audit, catalog: catalog.clone(), etcd: etcd.clone(), tokens }
+    }
+
     /// Never returns.
     pub(crate) async fn run(self, roster: Arc<Roster>) {
         tokio::join!(self.keep_merging(), self.keep_house(&roster));
@@ -63,19 +75,23 @@ impl Keeper {
 
     /// Gives etcd every entry of the store that it lacks. Fails if any object cannot be read, since one may hold them all.
     pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
-        let mut survey =
-            Survey { index: Index::with_rounds(), keeps_order: true, ..Survey::default() };
+        let era = self.etcd.era().await.map_err(unavailable)?;
+        let survey = Survey { keeps_order: true, ..Survey::of(Index::with_rounds()) };
+        self.note_compared(&self.compare_whole(survey).await?, era).await
+    }
+
+    pub(super) async fn compare_whole(&self, mut survey: Survey) -> Result<Index, ApiError> {
         survey.index.refresh(&self.ledger.objects).await?;
         // A listing is no snapshot, so the first may have missed both copies of an entry that moved.
         survey.index.refresh(&self.ledger.objects).await?;
         survey.index.check_whole()?;
         self.compare(&mut survey).await?;
-        survey.index.check_whole()
+        survey.index.check_whole().map(|()| survey.index)
     }
 
     /// Like [`Keeper::catch_up`], but only for tokens.
     pub(crate) async fn catch_up_on_tokens(&self) -> Result<(), ApiError> {
-        let mut survey = Survey { index: Index::with_rounds(), ..Survey::default() };
+        let mut survey = Survey::of(Index::with_rounds());
         survey.index.refresh(&self.ledger.objects).await?;
         let summaries = survey.index.live().into_iter().map(|place| place.line.summary.clone());
         survey.compared = summaries.filter(|it| !it.subject.starts_with(tokens::PREFIX)).collect();
@@ -94,7 +110,7 @@ impl Keeper {
             self.catalog.leave_mark().await.map_err(unavailable)?;
             self.compare(survey).await?;
         }
-        Ok(())
+        self.note_compared(&survey.index, era).await
     }
 
     /// Compacts the ledger, and counts each user's share of it.
@@ -117,7 +133,7 @@ impl Keeper {
     async fn keep_merging(&self) {
         loop {
             let next = sleep(MERGE_INTERVAL);
-            match self.merge_own_rounds().await {
+            match self.merge_own_rounds_gently().await {
                 Ok(true) => _ = self.refresh_shares().await,
                 Ok(false) => {}
                 Err(error) => {
@@ -138,6 +154,8 @@ impl Keeper {
         let [mut list_at, mut compact_at, mut compare_all_at] = [Instant::now(); 3];
         loop {
             sleep(LOOK_INTERVAL).await;
+            // So that no request has to wait for it.
+            _ = self.check_newest_entries().await;
             if roster.place_for_duties() != Some(0) {
                 survey = Survey::default();
                 continue;
@@ -163,6 +181,7 @@ impl Keeper {
 
     async fn compare(&self, survey: &mut Survey) -> Result<(), ApiError> {
         'again: loop {
+            let names = Vec::from_iter(survey.index.objects.keys().cloned());
             for batch in survey.next_batches() {
                 let summaries = Vec::from_iter(batch.iter().map(|(_, summary)| summary.clone()));
                 let (entries, has_moved) = fetch(&self.ledger.objects, batch).await?;
@@ -170,38 +189,17 @@ impl Keeper {
                     survey.index.refresh(&self.ledger.objects).await?;
                     continue 'again;
                 }
-                self.enter_lost(entries, survey).await?;
+                self.enter(entries, survey).await?;
                 survey.compared.extend(summaries);
             }
+            // Entering a lost job refreshes the index. What came with that has not been compared.
+            survey.index.objects.retain(|name, _| names.binary_search(name).is_ok());
             return Ok(());
         }
     }
 
-    async fn enter_lost(&self, entries: Vec<Entry>, survey: &mut Survey) -> Result<(), ApiError> {
-        let (mut jobs, mut others) = (Vec::new(), Vec::new());
-        for entry in entries {
-            match entry {
-                Entry::Job(job) => jobs.push(*job),
-                other => others.push(other),
-            }
-        }
-        // Jobs expire in the order of etcd's revisions. So after a lost one, a rebuild writes all later ones too.
-        if !(survey.keeps_order && survey.has_found_loss) {
-            jobs = lost_jobs(&self.etcd, jobs, survey.keeps_order).await?;
-        }
-        if !jobs.is_empty() {
-            // A job may have expired since the listing. If so, its tombstone came before its removal from etcd.
-            survey.index.refresh(&self.ledger.objects).await?;
-            let expired = survey.index.expired();
-            jobs.retain(|job| !expired.contains(&*job.key()));
-            survey.has_found_loss |= !jobs.is_empty();
-        }
-        others.extend(jobs.into_iter().map(|job| Entry::Job(job.into())));
-        self.enter(others).await
-    }
-
     /// Does nothing where etcd knows as much as the entry, or more.
-    async fn enter(&self, entries: Vec<Entry>) -> Result<(), ApiError> {
+    async fn enter(&self, entries: Vec<Entry>, survey: &mut Survey) -> Result<(), ApiError> {
         let (mut jobs, mut tokens, mut divisions, mut demotions) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for entry in entries {
@@ -210,11 +208,13 @@ impl Keeper {
                 Entry::Token(token) => tokens.push(*token),
                 Entry::Demotion(demotion) => demotions.push(demotion),
                 Entry::Division(division) => divisions.push(division),
-                Entry::Tombstone { .. } => {}
+                Entry::Presence { .. } | Entry::Tombstone { .. } => {}
             }
         }
         self.tokens.restore(tokens).await?;
-        restore_jobs(&self.etcd, jobs).await?;
+        if !jobs.is_empty() {
+            self.enter_jobs(jobs, survey).await?;
+        }
         for demotion in &demotions {
             self.tokens.demote_again(demotion).await?;
         }
@@ -223,12 +223,53 @@ impl Keeper {
         }
         Ok(())
     }
+
+    /// Also stores the presence of those that etcd has afterwards, if they are from an earlier era.
+    async fn enter_jobs(
+        &self,
+        mut jobs: Vec<JobEntry>,
+        survey: &mut Survey,
+    ) -> Result<(), ApiError> {
+        let era = self.etcd.era().await.map_err(unavailable)?;
+        survey.add_presences_to(&mut jobs);
+        let earlier = jobs.iter().filter(|job| job.request().is_some_and(|(_, last)| last < era));
+        let mut present = HashSet::<String>::from_iter(earlier.map(JobEntry::key));
+        // Jobs expire in the order of etcd's revisions. So after a lost one, a rebuild writes all later ones too.
+        if !(survey.keeps_order && survey.has_found_loss) {
+            jobs = lost_jobs(&self.etcd, jobs, survey.keeps_order).await?;
+        }
+        if !jobs.is_empty() {
+            // A job may have expired since the listing. If so, its tombstone came before its removal from etcd.
+            survey.index.include_left_out();
+            survey.index.refresh(&self.ledger.objects).await?;
+            let expired = survey.index.expired();
+            jobs.retain(|job| !expired.contains(&*job.key()));
+            present.retain(|subject| !expired.contains(&**subject));
+            survey.has_found_loss |= !jobs.is_empty();
+            survey.add_presences_to(&mut jobs);
+            for void in restore_jobs(&self.etcd, jobs).await? {
+                present.remove(&void);
+            }
+        }
+        let presences = present.into_iter().map(|subject| Entry::Presence { subject, era });
+        self.ledger.put_apart(presences.collect()).await
+    }
 }
 
 impl Survey {
+    pub(super) fn of(index: Index) -> Survey {
+        Survey { index, ..Survey::default() }
+    }
+
+    fn add_presences_to(&self, jobs: &mut [JobEntry]) {
+        let presences = self.index.presences();
+        jobs.iter_mut().for_each(|job| job.present_in = presences.get(&*job.key()).copied());
+    }
+
     /// The live entries that have not been compared, in the order in which they are entered.
     fn next_batches(&self) -> Vec<Vec<(Name, Summary)>> {
         let mut due = self.index.live();
+        due.retain(|place| place.line.summary.stage < Stage::Presence);
         due.retain(|place| !self.compared.contains(&place.line.summary));
         due.sort_by_key(|place| (place.line.summary.stage, place.line.summary.unix_milliseconds));
         let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), BATCH_BYTES);

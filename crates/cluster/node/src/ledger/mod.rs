@@ -13,6 +13,7 @@ mod copying;
 mod entry;
 mod index;
 mod keeper;
+mod misses;
 mod objects;
 mod rounds;
 mod shares;
@@ -36,6 +37,7 @@ pub(crate) use self::entry::{Entry, Stage, Summary, sound_lines};
 pub(crate) use self::keeper::Keeper;
 #[cfg(test)]
 pub(crate) use self::keeper::Survey;
+use self::misses::Misses;
 use self::objects::{Name, Objects};
 use self::rounds::StoredRound;
 use self::shares::Shares;
@@ -59,6 +61,7 @@ pub(crate) struct Ledger {
     queue: Mutex<Queue>,
     progress: watch::Sender<Progress>,
     shares: Shares,
+    misses: Misses,
 }
 
 /// The number of the round that holds an entry. Rounds are stored in the order of their numbers.
@@ -92,8 +95,8 @@ struct Progress {
 
 impl Ledger {
     pub(crate) fn new(store: Arc<dyn ObjectStore>, process: PeerId) -> Arc<Ledger> {
-        let (queue, progress, shares) = Default::default();
-        Arc::new(Ledger { objects: Objects(store), process, queue, progress, shares })
+        let (queue, progress, shares, misses) = Default::default();
+        Arc::new(Ledger { objects: Objects(store), process, queue, progress, shares, misses })
     }
 
     /// Returns once the store has the entry. After an error the node goes on trying, as for [`Ledger::add`].
@@ -111,7 +114,9 @@ impl Ledger {
 
     /// Like [`Ledger::add`], for an entry that takes room of its payer's share.
     pub(crate) fn add_and_charge(self: &Arc<Self>, entry: &Entry) -> Ticket {
-        self.shares.charge(entry);
+        let Summary { payer, request, .. } = entry.summary();
+        payer.into_iter().for_each(|user| self.shares.charge(user, entry));
+        request.into_iter().for_each(|(key, _)| self.misses.saved_keys.insert(key, ()));
         self.add(entry)
     }
 
@@ -140,6 +145,18 @@ impl Ledger {
         }
     }
 
+    /// For a request that has to read the ledger.
+    async fn unless_store_is_away<T>(
+        &self,
+        work: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        let mut progress = self.progress.subscribe();
+        tokio::select! {
+            outcome = work => outcome,
+            _ = progress.wait_for(|now| now.is_store_away) => Err(store_is_away()),
+        }
+    }
+
     /// Call it before a change that can be refused, so that entries do not pile up while the store is away.
     pub(crate) fn check_store(&self) -> Result<(), ApiError> {
         let writing_since = self.queue.lock().unwrap().writing_since;
@@ -164,8 +181,13 @@ impl Ledger {
     /// Makes all entries of these subjects void. Call it before they are removed from etcd, or they come back.
     pub(crate) async fn expire(&self, subjects: Vec<String>) -> Result<(), ApiError> {
         let unix_seconds = unix_milliseconds() / 1000;
-        let tombstone = |subject| Entry::Tombstone { subject, unix_seconds }.line();
-        let text = Vec::from_iter(subjects.into_iter().flat_map(tombstone));
+        let tombstone = |subject| Entry::Tombstone { subject, unix_seconds };
+        self.put_apart(subjects.into_iter().map(tombstone).collect()).await
+    }
+
+    /// Stores the entries in an object of their own, and in no round.
+    async fn put_apart(&self, entries: Vec<Entry>) -> Result<(), ApiError> {
+        let text = Vec::from_iter(entries.iter().flat_map(Entry::line));
         if text.is_empty() { Ok(()) } else { self.objects.put(&Name::new(), text.into()).await }
     }
 

@@ -14,6 +14,7 @@ use contrail_peers::PeerId;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
 
 use crate::queries::unix_milliseconds;
 use crate::stored::unavailable;
@@ -27,7 +28,7 @@ const MOVE_BITS: u32 = 20;
 #[derive(Clone)]
 pub(super) struct Objects(pub(super) Arc<dyn ObjectStore>);
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Name(String);
 
 impl Objects {

@@ -18,6 +18,9 @@ use crate::queries::unix_milliseconds;
 use crate::stored::{encode, unavailable};
 
 const MERGED_BYTES_MAX: usize = 4 << 20;
+/// A deletion costs Ceph as much as a put, and the puts that users wait for queue behind it. A node has one put
+/// under way, so this many keep up in half of the time. `journal/cost-of-the-store.md` has the numbers.
+const GENTLE_DELETES_AT_ONCE: usize = 2;
 const RECOVERED_AT_ONCE: usize = 64;
 /// A round of this age is a repeated put that came after its process had merged the rest.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
@@ -34,10 +37,19 @@ pub(super) struct StoredRound {
 impl Keeper {
     /// False if there were none.
     pub(crate) async fn merge_own_rounds(&self) -> Result<bool, ApiError> {
+        self.merge_own(usize::MAX).await
+    }
+
+    /// The same, for when nobody waits.
+    pub(super) async fn merge_own_rounds_gently(&self) -> Result<bool, ApiError> {
+        self.merge_own(GENTLE_DELETES_AT_ONCE).await
+    }
+
+    async fn merge_own(&self, deletes_at_once: usize) -> Result<bool, ApiError> {
         // In this order, so that the audit log has every request that relied on these rounds.
         let rounds = self.ledger.queue.lock().unwrap().stored.clone();
         self.audit.store_waiting().await?;
-        self.ledger.merge(&rounds).await?;
+        self.ledger.merge(&rounds, deletes_at_once).await?;
         let merged = HashSet::<&Name>::from_iter(rounds.iter().flat_map(|round| &round.names));
         self.ledger.queue.lock().unwrap().stored.retain(|round| !merged.contains(&round.names[0]));
         Ok(!rounds.is_empty())
@@ -82,14 +94,18 @@ impl Keeper {
             let mut seen = HashSet::new();
             requests.retain(|request| seen.insert(encode(request)));
             self.audit.store_recovered(0, &requests).await?;
-            self.ledger.merge(&rounds).await?;
+            self.ledger.merge(&rounds, usize::MAX).await?;
         }
         Ok(())
     }
 }
 
 impl Ledger {
-    async fn merge(&self, mut rounds: &[StoredRound]) -> Result<(), ApiError> {
+    async fn merge(
+        &self,
+        mut rounds: &[StoredRound],
+        deletes_at_once: usize,
+    ) -> Result<(), ApiError> {
         while !rounds.is_empty() {
             let (mut text, mut names) = (Vec::new(), Vec::new());
             while text.len() < MERGED_BYTES_MAX
@@ -101,7 +117,9 @@ impl Ledger {
             if let Some(last) = names.iter().max().filter(|_| !text.is_empty()) {
                 self.objects.put(&last.successor(), text.into()).await?;
             }
-            self.objects.delete(&names).await?;
+            for some in names.chunks(deletes_at_once) {
+                self.objects.delete(some).await?;
+            }
         }
         Ok(())
     }

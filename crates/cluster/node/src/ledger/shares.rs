@@ -49,11 +49,9 @@ impl Shares {
         }
     }
 
-    pub(super) fn charge(&self, entry: &Entry) {
-        if let Some(user) = entry.summary().payer {
-            let bytes = encode(entry).len() as u64;
-            *self.0.lock().unwrap().used.entry(user).or_default() += bytes;
-        }
+    pub(super) fn charge(&self, user: String, entry: &Entry) {
+        let bytes = encode(entry).len() as u64;
+        *self.0.lock().unwrap().used.entry(user).or_default() += bytes;
     }
 
     /// Takes up the store's size and the latest count.

@@ -121,7 +121,7 @@ impl Queries {
         if !self.origin(id).await?.is_across {
             return Ok(None);
         }
-        let mut record = self.query_store.read(id).await?.record;
+        let mut record = self.read(id).await?.record;
         if !matches!(record.state, State::Failed(..)) {
             self.load_scope(id, &mut record).await?;
         }
@@ -260,8 +260,14 @@ impl ClusterSite {
         query: &Query,
     ) -> Result<Step<'_, Run, Option<Place>>, Stop> {
         let pin = self.queries.query_store.pin_as_used(self.id, &self.record.user, recording);
+        // The flow's events are read from this length, so it must outlast the pin.
+        let keep = async move {
+            let claim = self.record.across().and_then(|across| across.claim_on(recording));
+            let Some(claim) = claim else { return Ok(()) };
+            self.queries.parts.catalog.note_interest(claim, recording).await.map_err(unavailable)
+        };
         let recording = self.length_for(recording);
-        tokio::try_join!(pin, self.queries.find_workers(recording, query.policy))
+        tokio::try_join!(pin, keep, self.queries.find_workers(recording, query.policy))
             .map_err(|_| Stop::Postponed)?;
         let is_suspect = self.record.failures.lost().len() >= DEATHS_TO_QUARANTINE;
         let submit = async |admission| {

@@ -4,12 +4,13 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use contrail_answers::{Answer, INLINE_BYTES_MAX, PartMemory, Reader};
 use contrail_api::{AnswerSummary, ApiError, Held, Note, Progress, Warmth};
 use contrail_engine::{Monitor, PlanStatus};
 use contrail_etcd::Lease;
 use contrail_peers::Piece;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::record::Record;
@@ -37,6 +38,8 @@ pub(super) struct Attempt {
     digest_wanted: Notify,
     /// etcd has its promise or its end, which is on its way to the store.
     is_awaiting_store: AtomicBool,
+    /// They are read once, before its own trace replaces them.
+    pub(super) earlier_traces: OnceCell<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -85,6 +88,7 @@ impl Attempt {
             steps_done,
             digest_wanted,
             is_awaiting_store,
+            earlier_traces: OnceCell::new(),
         }
     }
 

@@ -128,7 +128,7 @@ impl Coordinator {
         let destination = Destination {
             writer: &mut writer,
             attempt: &attempt,
-            bytes_max: queries.parts.limits.answer_size.as_u64(),
+            size_max: (&queries.parts.limits).into(),
             room: Some(AnswerRoom::new(&queries, &self.ownership, &self.part_store)),
             may_promise_early: true,
         };
@@ -421,6 +421,21 @@ impl Coordinator {
         query_store.regain(&self.ownership, &parts.roster.me().peer, leases.take()).await
     }
 
+    /// For the job's end, which no further check follows. A lease that was being granted while this
+    /// node stood still looks new though it has lapsed, and so the first try can fail.
+    async fn regain_with_retries(&self) -> bool {
+        let began = tokio::time::Instant::now();
+        loop {
+            match self.regain().await {
+                Err(error) if began.elapsed() < DOUBT_AFTER => {
+                    tracing::warn!(%error, "cannot write the lapsed key again yet");
+                    sleep(WRITE_RETRY_PAUSE).await;
+                }
+                outcome => return outcome == Ok(true),
+            }
+        }
+    }
+
     /// Returns when another node would probably do better, even with no reader there to say so.
     async fn is_cut_off(&self) {
         let persists = |conditions, span| self.queries.parts.health.persists(conditions, span);
@@ -528,7 +543,7 @@ impl Coordinator {
         loop {
             match self.queries.query_store.finish(ownership, &record, stored, joins_served).await {
                 Ok(true) => break,
-                Ok(false) if self.regain().await == Ok(true) => {}
+                Ok(false) if self.regain_with_retries().await => {}
                 Err(error) if ownership.lease().confirmed_within(DOUBT_AFTER * 4) => {
                     tracing::warn!(%error, "cannot save the query's end yet");
                     sleep(WRITE_RETRY_PAUSE).await;

@@ -215,7 +215,7 @@ impl Node {
         let describe =
             |it: &KeyValue| format!("{} {}", it.key_str().unwrap(), it.value().escape_ascii());
         let mut contents = Vec::from_iter(self.snapshot().await.iter().map(describe));
-        let others = ["/owners/", "/ledger/", "/catalog/marks/", "/newest-mark", "/store/"];
+        let others = ["/owners/", "/ledger-compared", "/catalog/marks/", "/newest-mark", "/store/"];
         contents.retain(|entry| !others.iter().any(|other| entry.contains(other)));
         contents
     }
@@ -602,6 +602,33 @@ async fn a_key_stays_with_the_acknowledged_query_alone_if_an_earlier_try_reaches
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_query_whose_key_is_lost_after_a_rebuild_outlasts_a_repeat_of_its_request() {
+    let node = Node::of_new_cluster().await;
+    let snapshot = node.snapshot().await;
+    let first = node.answer(&node.ask("key").await).await;
+    node.store_and_merge().await;
+    node.rebuild_as_of(&snapshot).await;
+    node.keeper.catch_up().await.unwrap();
+    node.write(TxnOp::delete(idempotency_key("ann", b"key"), None)).await;
+    // It ends first, and so gets the key at the next rebuild.
+    let second = node.ask("key").await;
+    let mut done = second.record.ended(Outcome::Answered(summary_of_no_rows()), None).unwrap();
+    let super::state::State::Done(answered) = &mut done.state else { panic!("it is done") };
+    answered.ending.unix_milliseconds = 1;
+    assert!(node.query_store.finish(&second, &done, None, 0).await.unwrap());
+    node.store_and_merge().await;
+
+    for _ in 0..2 {
+        node.keep_house().await;
+        node.rebuild_as_of(&snapshot).await;
+        node.keeper.catch_up().await.unwrap();
+        for id in [first, second.id] {
+            assert_eq!(node.state(id).await, Ok(QueryState::Done));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_repeat_that_is_held_up_until_a_rebuild_has_begun_makes_no_second_query() {
     let node = Node::of_new_cluster().await;
     let (snapshot, repeat) = (node.snapshot().await, node.new_query("key").await);
@@ -620,13 +647,13 @@ async fn a_repeat_that_is_held_up_until_a_rebuild_has_begun_makes_no_second_quer
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_held_up_at_any_step_of_restoring_tokens_revokes_none() {
-    const REBUILD_KEY: &str = "/contrail/catalog/rebuild";
+    const REBUILD_KEY: &str = "/contrail/catalog/rebuild-job";
     let node = Node::of_new_cluster().await;
     let (valid, revoked) = (node.issue("ann").await, node.issue("bob").await);
     node.keeper.tokens.revoke(&revoked.token.id).await.unwrap();
     let other = Node::start(node.cluster.clone(), node.store.clone()).await;
     eventually(async || other.keeper.catalog.check_etcd_now().await.is_ok()).await;
-    node.write(TxnOp::put("/contrail/catalog/rebuilder", "", None)).await;
+    node.write(TxnOp::put("/contrail/catalog/rebuild-holder", "", None)).await;
     for steps in 0.. {
         node.write(TxnOp::put(REBUILD_KEY, "a recovery", None)).await;
         node.write(TxnOp::delete(format!("/contrail/tokens/{}", valid.token.id), None)).await;

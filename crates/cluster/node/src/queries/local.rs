@@ -17,6 +17,7 @@ use contrail_peers::Piece;
 use contrail_query::Policy;
 use contrail_query::sets::Cursor;
 use contrail_recording::RecordingId;
+use contrail_settings::Limits;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 use tempfile::TempDir;
@@ -273,11 +274,13 @@ impl Entry {
         run: Run,
         mut writer: Writer,
     ) {
-        let (record, bytes_max) = (self.record(), queries.answer_bytes_max);
+        let mut limits = Limits::default();
+        limits.answer_size.0 = queries.answer_bytes_max;
+        let record = self.record();
         let destination = Destination {
             writer: &mut writer,
             attempt: &self.attempt,
-            bytes_max,
+            size_max: (&limits).into(),
             room: None,
             may_promise_early: true,
         };

@@ -71,7 +71,7 @@ use contrail_answers::{PartStore, SpareParts};
 use contrail_api::{
     ApiError, EpochList, ErrorCode, JobKind, NodeLoad, Progress, QueryFilter, QueryStatus, Token,
 };
-use contrail_catalog::Catalog;
+use contrail_catalog::{Catalog, QUERIES_PREFIX};
 use contrail_engine::{BlobId, Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
@@ -102,7 +102,7 @@ pub(crate) use self::query_store::{
 use self::query_store::{QuerySnapshot, QueryStore};
 use self::quick::QuickMemory;
 use self::record::{Job, Record};
-pub(crate) use self::record::{Question, unix_milliseconds};
+pub(crate) use self::record::{Question, new_id, unix_milliseconds};
 use self::saves::Saves;
 use self::shared_reads::SharedReads;
 pub(crate) use self::sinks::Division;
@@ -113,7 +113,7 @@ pub(crate) use self::work::explain as api_error;
 use crate::access::{Origin, REMEMBERED_MAX};
 use crate::group_commit::GroupCommit;
 use crate::health::Health;
-use crate::ledger::Ledger;
+use crate::ledger::{Keeper, Ledger};
 use crate::metrics::QueryMetrics;
 use crate::quota::Quotas;
 use crate::stored::unavailable;
@@ -160,6 +160,7 @@ pub(crate) struct Dependencies {
     pub(crate) health: Arc<Health>,
     pub(crate) catalog: Catalog,
     pub(crate) ledger: Arc<Ledger>,
+    pub(crate) keeper: Keeper,
     pub(crate) streams: Arc<crate::streams::StreamRegistry>,
     pub(crate) tokens: Arc<Tokens>,
     pub(crate) spare_parts: SpareParts,
@@ -216,9 +217,41 @@ impl Queries {
         if let Some(known) = self.origins.get(&id).await {
             return Ok(known);
         }
-        let origin = self.query_store.read(id).await?.record.origin();
+        let origin = self.read(id).await?.record.origin();
         self.origins.insert(id, origin.clone()).await;
         Ok(origin)
+    }
+
+    /// Call it before a request about jobs goes by etcd. `key` is the request's idempotency key.
+    pub(crate) async fn check_nothing_is_lost(
+        &self,
+        user: &str,
+        key: Option<&[u8]>,
+    ) -> Result<(), ApiError> {
+        self.parts.keeper.check_newest_entries().await?;
+        match key {
+            Some(key) => {
+                self.parts.keeper.check_key(&query_store::idempotency_key(user, key)).await
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A job is unknown only if the store lacks it too.
+    async fn read(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
+        match self.query_store.read(id).await {
+            Err(error)
+                if error.code == ErrorCode::UnknownQuery
+                    && self
+                        .parts
+                        .keeper
+                        .restore_subject(&format!("{QUERIES_PREFIX}{id}"))
+                        .await? =>
+            {
+                self.query_store.read(id).await
+            }
+            outcome => outcome,
+        }
     }
 
     pub(crate) async fn recording_asked_with(
@@ -283,8 +316,9 @@ impl Queries {
             .as_ref()
             .map(|id| id.parse().map_err(|_| unknown_query(id)))
             .transpose()?;
-        let (mut records, has_more) = self.query_store.page(after).await?;
-        let next = records.last().filter(|_| has_more).map(|(id, _)| id.to_string());
+        let only_running = filter.state == Some(contrail_api::QueryState::Running);
+        let (mut records, last) = self.query_store.page(after, only_running).await?;
+        let next = last.map(|id| id.to_string());
         records.retain(|(_, record)| record.fits(&filter));
         self.query_store.confirm_records(records.iter().map(|(id, record)| (*id, record))).await?;
         let queries = records.into_iter().map(|(id, record)| (record.origin(), record.status(id)));
@@ -322,7 +356,7 @@ impl Queries {
             }
         };
         let progress = timeout(INSPECTION_TIMEOUT, inspection).await.ok().flatten();
-        Ok((self.query_store.read(id).await?, progress))
+        Ok((self.read(id).await?, progress))
     }
 
     /// Here and below, the metrics of queries leave links out.
@@ -417,5 +451,5 @@ impl Host for Queries {
 }
 
 fn contended() -> ApiError {
-    unavailable("others keep changing the same entries in etcd")
+    unavailable("other requests keep changing the same entries in etcd; try again")
 }

@@ -89,11 +89,10 @@ impl Queries {
         let mut writer = Writer::new(part_store.clone(), self.parts.spare_parts.clone());
         let attempt = Attempt::new(writer.answer());
         attempt.attach(run.monitor());
-        let bytes_max = self.parts.limits.answer_size.as_u64();
         let destination = Destination {
             writer: &mut writer,
             attempt: &attempt,
-            bytes_max,
+            size_max: (&self.parts.limits).into(),
             room: None,
             may_promise_early: false,
         };
@@ -131,7 +130,7 @@ impl Queries {
     pub(super) async fn snapshot(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
         let snapshot = match self.quick.just_saved.get(&id) {
             Some(saved) => QuerySnapshot::clone(&saved),
-            None => self.query_store.read(id).await?,
+            None => self.read(id).await?,
         };
         if snapshot.record.state.has_ended() {
             self.query_store.confirm_in_ledger(&snapshot).await?;

@@ -6,7 +6,7 @@
 use contrail_answers::Answer;
 use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
-use contrail_query::{Observed, Range};
+use contrail_query::Range;
 
 use super::Queries;
 use super::query_store::QuerySnapshot;
@@ -59,7 +59,7 @@ impl Queries {
         let sinks =
             async { Answer::open(self.part_store(id), &index)?.first_and_last_sinks().await };
         match sinks.await {
-            Ok(_) if record.job.as_query().observed != Observed::Outputs => Ok(Division(None)),
+            Ok(_) if !record.job.as_query().has_rows_by_output() => Ok(Division(None)),
             Ok(sinks) => Ok(Division(sinks.map(|(first, last)| Range { first, last }))),
             Err(contrail_answers::Error::Lost(_)) => Err(lost("is not in the store")),
             Err(error) => Err(unavailable(error)),

@@ -41,7 +41,9 @@ impl Queries {
             let ((), has_workers) =
                 tokio::try_join!(check_recording(), queries.find_workers(recording, policy))?;
             if !has_workers {
-                return Err(unavailable("too few nodes run this node's edition; ask another"));
+                return Err(unavailable(
+                    "too few nodes run this node's build (its edition); ask another node",
+                ));
             }
             let take_place = async |size| match reader.administrator {
                 true => Ok(None),

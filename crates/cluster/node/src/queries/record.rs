@@ -341,7 +341,7 @@ pub(super) fn key_conflict(holder: QueryId) -> ApiError {
 }
 
 /// A random ID whose first 48 bits count down with time, so that etcd lists the newest first.
-pub(super) fn new_id() -> QueryId {
+pub(crate) fn new_id() -> QueryId {
     QueryId(u128::from(!unix_milliseconds()) << 80 | rand::random::<u128>() >> 48)
 }
 

@@ -6,7 +6,7 @@
 use contrail_api::SinkRange;
 use contrail_engine::{Engine, Failure};
 use contrail_machine::{InstructionCount, Position};
-use contrail_query::{Grain, Observed, Query, Range, Selector, Term};
+use contrail_query::{Grain, Query, Range, Selector, Term};
 use contrail_recording::{Error, Recording, RecordingId, Side, identities};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -16,7 +16,7 @@ pub(crate) struct Sinks {
     /// A read may last for hours, so the recording is opened only for each look-up.
     recording: RecordingId,
     query: Query,
-    /// `None` if the query cannot be divided: its sinks are not outputs, or it has none.
+    /// `None` if the query cannot be divided: its rows are not those of outputs, or it has none.
     hull: Option<Hull>,
 }
 
@@ -35,7 +35,7 @@ pub(crate) struct Division(pub(super) Option<Range>);
 impl Sinks {
     pub(crate) async fn find(recording: &Recording, query: Query) -> Result<Sinks, Error> {
         let mut hull = None;
-        if query.observed == Observed::Outputs
+        if query.has_rows_by_output()
             && let Some(extent) = recording.extent(Side::Outputs, &query.sinks).await?
             && let (Some(first), Some(last)) = tokio::try_join!(
                 recording.last_event_by(Side::Outputs, extent.span.start),

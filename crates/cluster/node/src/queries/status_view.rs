@@ -78,7 +78,7 @@ pub(super) async fn wait_for_epochs<F: Future<Output = Result<Option<EpochList>,
         }
         sleep(EPOCHS_PAUSE).await;
     }
-    Err(unavailable("the query's epochs cannot be learned just now"))
+    Err(unavailable("the query's epochs are not available just now; try again"))
 }
 
 /// `None` until the attempt's planner has told of them.

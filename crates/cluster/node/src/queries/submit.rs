@@ -186,10 +186,15 @@ impl Queries {
             return Err(unavailable("this node cannot coordinate another query now").into());
         }
         if record.across().is_some() && !self.overflowing_flows.leave_room_for(&record.user) {
-            return Err(busy("the cluster has no room for the steps of another flow").into());
+            return Err(
+                busy("the cluster has no capacity for another query across services").into()
+            );
         }
         if !has_workers {
-            return Err(unavailable("too few nodes run this node's edition; ask another").into());
+            return Err(unavailable(
+                "too few nodes run this node's build (its edition); ask another node",
+            )
+            .into());
         }
         self.parts.health.rely_on_peers();
         Ok(seen)

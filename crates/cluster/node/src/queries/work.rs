@@ -10,7 +10,7 @@ use super::attempt::{Attempt, Phase};
 use super::failures::DEATHS_TO_QUARANTINE;
 use super::record::{Job, Link, Question, Record};
 use super::state::Outcome;
-use super::writing::{Blocks, WriteError, write_answer};
+use super::writing::{Blocks, SizeLimit, WriteError, write_answer};
 use crate::stored::unavailable;
 
 /// The rest of such a text is hashed in no more time than a promise takes, so the promise waits for that.
@@ -27,7 +27,7 @@ pub(super) struct Work<'a> {
 pub(super) struct Destination<'a> {
     pub(super) writer: &'a mut Writer,
     pub(super) attempt: &'a Attempt,
-    pub(super) bytes_max: u64,
+    pub(super) size_max: SizeLimit,
     pub(super) room: Option<AnswerRoom<'a>>,
     /// Whether readers may be told that all rows have come before the answer's SHA-256 is known.
     pub(super) may_promise_early: bool,
@@ -114,12 +114,12 @@ impl<'a> Work<'a> {
         question: &Question,
         blocks: impl Into<Blocks>,
         release: impl FnOnce(Run),
-        Destination { writer, attempt, bytes_max, room, may_promise_early }: Destination<'_>,
+        Destination { writer, attempt, size_max, room, may_promise_early }: Destination<'_>,
     ) -> Result<Product, Stop> {
         let state = &self.record.state;
         // An answer that users were told of is stored, whatever the limits have become since.
         let limits =
-            if state.told_answer().is_some() { (u64::MAX, None) } else { (bytes_max, room) };
+            if state.told_answer().is_some() { (SizeLimit::NONE, None) } else { (size_max, room) };
         let summary =
             write_answer(&self.engine, question, (blocks.into(), release), writer, limits).await?;
         if summary.on_demand {
@@ -228,6 +228,7 @@ pub(crate) fn explain(failure: Failure) -> ApiError {
         | Failure::Graph(_)
         | Failure::Interrupted(_)
         | Failure::NodeAway(_)
+        | Failure::Redirected(_)
         | Failure::Superseded
         | Failure::Unavailable(_) => ErrorCode::Unavailable,
         Failure::Recording(_) => ErrorCode::BadRecording,

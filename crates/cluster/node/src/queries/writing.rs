@@ -1,16 +1,21 @@
 //! Writing a run's blocks into a stored answer, or finding that it is too large for that.
 //!
 //! Nothing tells an answer's size before it is computed, and first rows must not wait. So every answer
-//! is begun as a stored one. If its beginning forecasts too much, and it comes from the linked graph,
-//! a sample of all its sinks is computed beside it, and settles the matter. An answer for which its user
+//! is begun as a stored one. If it comes from the linked graph and may be too large, a sample of all its
+//! sinks is computed beside it, and settles the matter. That sample starts at once if the query will read much
+//! of the graph, and otherwise once the beginning forecasts too much. An answer for which its user
 //! has no room left in the store is given up in the same way.
+
+use std::time::Duration;
 
 use contrail_answers::{Beginning, INLINE_BYTES_MAX, Writer};
 use contrail_api::AnswerSummary;
 use contrail_engine::{Admission, Engine, Failure, Run};
 use contrail_query::Range;
 use contrail_query::sets::{Block, Cursor};
+use contrail_settings::Limits;
 use futures::future::{Fuse, FusedFuture, FutureExt};
+use tokio::time::{Instant, sleep_until};
 
 use super::answer_room::AnswerRoom;
 use super::record::{Question, new_id};
@@ -21,8 +26,15 @@ use super::sinks::{Sinks, count};
 const TEXT_DISCOUNT: u64 = 32;
 /// A forecast is believed once it rests on one part in this many of the largest stored answer.
 const FORECAST_BASIS_DIVISOR: u64 = 32;
-/// A sample has as many sinks as the beginning had, in at most this many stripes.
+/// A stored byte of the graph's rows seldom makes more text than this. On the routing server it makes about five.
+const TEXT_PER_GRAPH_BYTE_MAX: u64 = 8;
+/// A sample is about as large as that beginning, and has at most this many stripes.
 const STRIPES_MAX: usize = 64;
+/// It is planned for at least this part of the cores, so that its first stripes do not wait for the history of its last.
+const SAMPLE_CORES_SHARE_MIN: f64 = 1.0 / 16.0;
+/// Once its first stripes show that the answer passes `linked_answer_text`, the rest only improve the estimate. A smaller
+/// answer's sample is cheap and runs to its end, so that its estimate does not depend on the load.
+const SETTLED_SAMPLE_LASTS_MAX: Duration = Duration::from_secs(5);
 /// Each stripe repeats the terms of the query's sinks, and a job may have only so many.
 const SAMPLE_TERMS_MAX: usize = 10_000;
 
@@ -40,6 +52,14 @@ pub(super) struct Blocks {
     cursor: Cursor,
 }
 
+/// The largest answer that is stored.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SizeLimit {
+    stored_bytes: u64,
+    text_bytes: u64,
+    linked_text_bytes: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Size {
     rows: u64,
@@ -54,14 +74,20 @@ pub(super) async fn write_answer(
     question: &Question,
     (mut blocks, release): (Blocks, impl FnOnce(Run)),
     writer: &mut Writer,
-    (bytes_max, mut room): (u64, Option<AnswerRoom<'_>>),
+    (limit, mut room): (SizeLimit, Option<AnswerRoom<'_>>),
 ) -> Result<AnswerSummary, WriteError> {
     let (mut beginning, mut last_sink) = (Size::default(), 0);
     let (mut sinks, mut sampled, mut is_sampling) = (None, None, false);
     let mut sample = std::pin::pin!(Fuse::terminated());
-    while beginning.weight() <= bytes_max
-        && sampled.is_none_or(|size: Size| size.weight() <= bytes_max)
-    {
+    let limit = if blocks.run.monitor().reads_graph() { limit.when_linked() } else { limit };
+    let text_max = blocks.run.graph_bytes_to_answer().saturating_mul(TEXT_PER_GRAPH_BYTE_MAX);
+    if text_max > limit.text_bytes && question.query.has_rows_by_output() {
+        let sinks = sinks.insert(question.sinks(engine).await.map_err(WriteError::Engine)?);
+        let fraction = (limit.text_bytes / FORECAST_BASIS_DIVISOR) as f64 / text_max as f64;
+        is_sampling = true;
+        sample.set(take_sample(engine, question, sinks.clone(), fraction, limit).fuse());
+    }
+    while limit.allows(beginning) && sampled.is_none_or(|size| limit.allows(size)) {
         let block = tokio::select! {
             block = blocks.next() => block?,
             size = &mut sample => {
@@ -80,10 +106,11 @@ pub(super) async fn write_answer(
         {
             break;
         }
-        if beginning.weight() <= bytes_max {
+        if limit.allows(beginning) {
             writer.append(block).await.map_err(WriteError::Store)?;
         }
-        if beginning.weight() <= bytes_max / FORECAST_BASIS_DIVISOR {
+        if is_sampling || limit.allows(beginning.extrapolated(1.0 / FORECAST_BASIS_DIVISOR as f64))
+        {
             continue;
         }
         let sinks = match &sinks {
@@ -91,10 +118,9 @@ pub(super) async fn write_answer(
             None => sinks.insert(question.sinks(engine).await.map_err(WriteError::Engine)?),
         };
         let fraction = sinks.fraction_through(last_sink);
-        let forecast = beginning.extrapolated(fraction);
-        if forecast.weight() > bytes_max && !is_sampling && blocks.run.monitor().reads_graph() {
+        if !limit.allows(beginning.extrapolated(fraction)) && blocks.run.monitor().reads_graph() {
             is_sampling = true;
-            sample.set(take_sample(engine, question, sinks.clone(), fraction, bytes_max).fuse());
+            sample.set(take_sample(engine, question, sinks.clone(), fraction, limit).fuse());
         }
     }
     // The run's tasks would keep their memory, which the sample may be waiting for.
@@ -108,7 +134,7 @@ pub(super) async fn write_answer(
     };
     let forecast = beginning.extrapolated(sinks.fraction_through(last_sink));
     let Size { rows, text_bytes: bytes, .. } =
-        sampled.filter(|size| size.weight() > bytes_max).unwrap_or(forecast);
+        sampled.filter(|&size| !limit.allows(size)).unwrap_or(forecast);
     Ok(AnswerSummary { rows: rows.into(), bytes: bytes.into(), sha256: None, on_demand: true })
 }
 
@@ -118,19 +144,26 @@ async fn take_sample(
     question: &Question,
     sinks: Sinks,
     fraction: f64,
-    bytes_max: u64,
+    limit: SizeLimit,
 ) -> Option<Size> {
     let most = (SAMPLE_TERMS_MAX / question.query.sinks.terms.len().max(1)).clamp(1, STRIPES_MAX);
     let (query, fraction) = sinks.within(&stripes(sinks.events(), most as u64, fraction));
     let (recording, source) = (question.recording, question.source());
-    let run = engine.admit_range(new_id(), recording, query, 1.0, source, Admission::Granted);
-    let (mut run, mut size) = (run.await.ok()?, Size::default());
-    while size.weight() <= bytes_max
-        && let Some(block) = run.next().await.ok()?
-    {
+    let cores = fraction.max(SAMPLE_CORES_SHARE_MIN);
+    let run = engine.admit_range(new_id(), recording, query, cores, source, Admission::Granted);
+    let (mut run, mut size, mut passed) = (run.await.ok()?, Size::default(), 0.0);
+    let deadline = Instant::now() + SETTLED_SAMPLE_LASTS_MAX;
+    while limit.allows(size) {
+        let is_settled = size.extrapolated(fraction).text_bytes > limit.linked_text_bytes;
+        let block = tokio::select! {
+            block = run.next() => block.ok()?,
+            () = sleep_until(deadline), if is_settled => break,
+        };
+        let Some(block) = block else { return Some(size.extrapolated(fraction)) };
         size.add(&block);
+        passed = sinks.fraction_through(block.header().sinks.last);
     }
-    Some(size.extrapolated(fraction))
+    Some(size.extrapolated(fraction * passed))
 }
 
 /// One in each of `most` equal parts of `events`, at a random place, since traffic is often periodic.
@@ -175,17 +208,37 @@ impl From<Run> for Blocks {
     }
 }
 
+impl From<&Limits> for SizeLimit {
+    fn from(limits: &Limits) -> SizeLimit {
+        let stored_bytes = limits.answer_size.as_u64();
+        let text_bytes = stored_bytes.saturating_mul(TEXT_DISCOUNT);
+        SizeLimit {
+            stored_bytes,
+            text_bytes,
+            linked_text_bytes: limits.linked_answer_text.as_u64(),
+        }
+    }
+}
+
+impl SizeLimit {
+    pub(super) const NONE: SizeLimit =
+        SizeLimit { stored_bytes: u64::MAX, text_bytes: u64::MAX, linked_text_bytes: u64::MAX };
+
+    fn when_linked(self) -> SizeLimit {
+        SizeLimit { text_bytes: self.text_bytes.min(self.linked_text_bytes), ..self }
+    }
+
+    fn allows(self, size: Size) -> bool {
+        size.stored_bytes <= self.stored_bytes && size.text_bytes <= self.text_bytes
+    }
+}
+
 impl Size {
     fn add(&mut self, block: &Block) {
         let header = block.header();
         self.rows = self.rows.saturating_add(if header.slice == 0 { header.rows } else { 0 });
         self.text_bytes = self.text_bytes.saturating_add(header.text_bytes);
         self.stored_bytes += block.bytes().len() as u64;
-    }
-
-    /// What counts against `answer_size`.
-    fn weight(self) -> u64 {
-        self.stored_bytes.max(self.text_bytes / TEXT_DISCOUNT)
     }
 
     /// The size of the whole, if this is that of a `fraction` of the sinks.

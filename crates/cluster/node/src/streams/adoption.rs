@@ -1,6 +1,7 @@
 //! Which node follows which run.
 //!
-//! Every node looks for streams that have no follower, and the more it has the longer it leaves one to the others.
+//! Every node looks for streams that have no follower, and the more it has the longer it leaves one to the others,
+//! unless its own queries are waiting. It takes its share of them at each look, so a lost node's go to several.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
@@ -8,12 +9,16 @@ use std::time::{Duration, Instant};
 
 use contrail_engine::StreamId;
 use contrail_etcd::Error;
+use futures::future::join_all;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::follower::{Ending, Follower};
-use super::ownership::Ownership;
+use super::ledger::{Host, Orphans};
+use super::ownership::{Owners, Ownership};
+use super::silence::watch_awaited_followers;
 use crate::Node;
 use crate::health::HealthCondition;
 
@@ -26,6 +31,14 @@ const HESITATION_MAX: Duration = Duration::from_secs(4);
 /// A node whose follower has failed leaves the stream to others for this long.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(3);
 
+/// What a node has decided about a stream on finding it without a follower.
+#[derive(Clone, Copy)]
+struct Orphan {
+    due_at: Instant,
+    /// How many streams to take at each look.
+    share: usize,
+}
+
 /// The streams that this node follows.
 #[derive(Debug, Default)]
 pub(crate) struct Followers(Mutex<HashSet<StreamId>>);
@@ -33,11 +46,20 @@ pub(crate) struct Followers(Mutex<HashSet<StreamId>>);
 impl Followers {
     /// Never returns. Dropping it ends the followers, whose leases then run out.
     pub(crate) async fn run(&self, node: &Arc<Node>) {
-        let (mut running, mut orphaned_since) = (JoinSet::new(), HashMap::new());
-        let mut tidying = HashMap::new();
+        let freed = Notify::new();
+        let watching = watch_awaited_followers(node, || freed.notify_one());
+        tokio::join!(watching, self.keep_adopting(node, &freed));
+    }
+
+    async fn keep_adopting(&self, node: &Arc<Node>, freed: &Notify) {
+        let (mut running, mut orphans, mut tidying) =
+            (JoinSet::new(), HashMap::new(), HashMap::new());
+        let host = Host { node: node.roster.me().view.name.clone(), peer: node.streams.me };
+        let owners = Owners::new(node.streams.ledger.clone(), host);
         loop {
             let place = node.roster.place_for_duties().unwrap_or(0) as u32;
-            sleep(LOOK_INTERVAL_MIN.max(LOOK_INTERVAL_PER_PLACE * place)).await;
+            let pause = LOOK_INTERVAL_MIN.max(LOOK_INTERVAL_PER_PLACE * place);
+            _ = timeout(pause, freed.notified()).await;
             while let Some(ended) = running.try_join_next() {
                 if let (id, Ending::Outrun) = ended.expect("a follower does not panic") {
                     let node = node.clone();
@@ -46,10 +68,14 @@ impl Followers {
                     tidying.retain(|_, task| !task.is_finished());
                 }
             }
-            if is_fit_to_follow(node)
-                && let Err(error) = self.adopt(node, &mut running, &mut orphaned_since).await
-            {
-                tracing::debug!(%error, "cannot look for runs to follow");
+            if !is_fit_to_follow(node) {
+                continue;
+            }
+            match self.adopt(node, &owners, &mut orphans).await {
+                Ok(taken) => {
+                    taken.into_iter().for_each(|it| _ = running.spawn(follow(node.clone(), it)))
+                }
+                Err(error) => tracing::debug!(%error, "cannot look for runs to follow"),
             }
         }
     }
@@ -58,43 +84,60 @@ impl Followers {
         self.0.lock().unwrap().len()
     }
 
-    pub(super) fn per_core(&self, node: &Node) -> f64 {
-        self.count() as f64 / f64::from(node.roster.me().view.cores.max(1))
-    }
-
-    /// At most one, so that the orphans of a lost node go to several.
     async fn adopt(
         &self,
-        node: &Arc<Node>,
-        running: &mut JoinSet<(StreamId, Ending)>,
-        orphaned_since: &mut HashMap<StreamId, Instant>,
-    ) -> Result<(), Error> {
-        let (ledger, me) = (&node.streams.ledger, &node.roster.me().view);
-        let mut orphans = ledger.orphans().await?;
-        orphans.retain(|id| !self.0.lock().unwrap().contains(id));
-        let since = |id| (id, orphaned_since.get(&id).copied().unwrap_or_else(Instant::now));
-        *orphaned_since = orphans.into_iter().map(since).collect();
-        let load = self.per_core(node);
-        let hesitation = HESITATION_MAX.mul_f64(load / (load + 1.0));
-        let due = orphaned_since.iter().filter(|(_, since)| since.elapsed() >= hesitation);
-        for &id in due.map(|(id, _)| id) {
-            if let Some(mut ownership) = Ownership::take(ledger, id, &me.name).await? {
-                self.0.lock().unwrap().insert(id);
-                let node = node.clone();
-                running.spawn(async move {
-                    let ending = Follower::run(&node, &mut ownership).await;
-                    ownership.release(&node.streams.ledger).await;
-                    if ending == Ending::Failed {
-                        sleep(PAUSE_AFTER_FAILURE).await;
-                    }
-                    node.followers.0.lock().unwrap().remove(&id);
-                    (id, ending)
-                });
-                break;
+        node: &Node,
+        owners: &Arc<Owners>,
+        orphans: &mut HashMap<StreamId, Orphan>,
+    ) -> Result<Vec<Ownership>, Error> {
+        let Orphans { mut streams, wanted, members } = node.streams.ledger.orphans().await?;
+        streams.retain(|id| !self.0.lock().unwrap().contains(id));
+        let (cores, others) =
+            (node.roster.me().view.cores.max(1), members.saturating_sub(1).max(1));
+        let new = Orphan {
+            due_at: Instant::now() + hesitation(self.count(), cores as usize, wanted / others),
+            share: streams.len().div_ceil(others),
+        };
+        let decide = |id| (id, orphans.get(&id).copied().unwrap_or(new));
+        *orphans = streams.into_iter().map(decide).collect();
+        let awaited = node.streams.readings.awaited();
+        let is_due = |(id, orphan): &(&StreamId, &Orphan)| {
+            orphan.due_at <= Instant::now() || awaited.contains(id)
+        };
+        let mut due = Vec::from_iter(orphans.iter().filter(is_due));
+        due.sort_by_key(|(id, _)| awaited.contains(id));
+        let (share, mut taken) =
+            (due.iter().map(|(_, it)| it.share).max().unwrap_or(0), Vec::new());
+        while taken.len() < share && !due.is_empty() {
+            let tried = due.split_off(due.len().saturating_sub(share - taken.len()));
+            for outcome in join_all(tried.into_iter().map(|(&id, _)| owners.take(id))).await {
+                match outcome {
+                    Ok(ownership) => taken.extend(ownership),
+                    Err(_) => due.clear(),
+                }
             }
         }
-        Ok(())
+        self.0.lock().unwrap().extend(taken.iter().map(|ownership| ownership.id));
+        Ok(taken)
     }
+}
+
+async fn follow(node: Arc<Node>, mut ownership: Ownership) -> (StreamId, Ending) {
+    let (id, ending) = (ownership.id, Follower::run(&node, &mut ownership).await);
+    ownership.release().await;
+    drop(ownership);
+    if ending == Ending::Failed {
+        sleep(PAUSE_AFTER_FAILURE).await;
+    }
+    node.followers.0.lock().unwrap().remove(&id);
+    (id, ending)
+}
+
+/// Where a node's `fair_share` is more than its cores, most runs must be quiet, and all nodes would hesitate
+/// long. So only the followers beyond that share count there.
+fn hesitation(followers: usize, cores: usize, fair_share: usize) -> Duration {
+    let counted = followers.saturating_sub(if fair_share > cores { fair_share } else { 0 });
+    HESITATION_MAX.mul_f64(counted as f64 / (counted + cores) as f64)
 }
 
 /// A follower's job never leaves its node, so no other worker can make up for what is wrong here.

@@ -4,7 +4,7 @@
 //! A follower ends when another has changed the stream's record. So it writes that only when it has something to show,
 //! or nothing left to do: rivals that end each other then still make progress.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use contrail_catalog::{Catalog, Entry, UploadId};
@@ -24,10 +24,12 @@ use super::stored_tips::STORING_INTERVAL;
 use super::{HOLD_LIFE, StreamRegistry};
 use crate::Node;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-const POLL_INTERVAL_WHILE_ASKED: Duration = Duration::from_millis(50);
-/// More followers than this look more seldom while nobody asks, so that together they cost etcd no more.
-const FOLLOWERS_PER_CORE: f64 = 16.0;
+/// How often a follower checks whether it has anything to do. That takes no request.
+const TICK: Duration = Duration::from_millis(250);
+/// It reads etcd when it hears of a change, and also this often while it is behind, awaited or without its key.
+const LOOK_INTERVAL_WHILE_UNSETTLED: Duration = Duration::from_secs(1);
+/// And otherwise this often, since nothing tells it that its run has ended or lost its start.
+const LOOK_INTERVAL_MAX: Duration = Duration::from_secs(20);
 /// A run that has not grown for this long needs no follower. Its next one must first list the graph's objects.
 const QUIET_AFTER: Duration = Duration::from_secs(300);
 /// A follower that has been behind for this long has its node compared with the others.
@@ -60,11 +62,15 @@ pub(super) struct Follower<'a> {
     stored: Option<(i64, Instant)>,
     /// As of the last look.
     seen: Snapshot,
+    /// When the last look that succeeded began.
+    looked_at: Option<Instant>,
     newest: Newest,
     goal: Goal,
     grown_at: Instant,
     caught_up_at: Instant,
     needless: Needless,
+    /// What its tips have made needless while it has published none. `None` once it has.
+    unpublished: Option<Vec<String>>,
     pins: HashMap<RecordingId, Lease>,
 }
 
@@ -104,25 +110,44 @@ impl<'a> Follower<'a> {
     /// Returns once the stream needs no follower, or has another.
     async fn follow(&mut self, mut stream: Stream) -> Result<(), Halt> {
         tracing::info!(stream = %self.id, from = self.record.tip.span().end.0, "following a run");
+        let registry = &self.node.streams;
+        let mut changes = registry.changes.listen(&registry.ledger.etcd, self.id);
         loop {
-            let pause = if self.goal.is_awaited {
-                POLL_INTERVAL_WHILE_ASKED
-            } else {
-                let load = self.node.followers.per_core(self.node) / FOLLOWERS_PER_CORE;
-                POLL_INTERVAL.mul_f64(load.max(1.0))
-            };
-            let is_own = tokio::select! {
+            tokio::select! {
                 outcome = stream.advanced() => {
                     outcome?;
-                    self.publish(&mut stream).await
+                    if !self.publish(&mut stream).await {
+                        return Ok(());
+                    }
                 }
-                () = sleep(pause) => true,
-            };
+                () = changes.change_after(self.seen.revision) => {}
+                () = sleep(TICK) => if !self.has_reason_to_look(&stream) { continue },
+            }
+            let began = Instant::now();
+            let outcome = self.look(&stream).await;
+            self.looked_at = outcome.is_ok().then_some(began);
             // Without etcd the work goes on.
-            if !is_own || self.look(&stream).await.is_ok_and(|goes_on| !goes_on) {
+            if outcome.is_ok_and(|goes_on| !goes_on) {
                 return Ok(());
             }
         }
+    }
+
+    /// Whether [`Follower::look`] has something to do, though it has heard of no change.
+    fn has_reason_to_look(&self, stream: &Stream) -> bool {
+        let is_unsettled = self.goal.is_awaited
+            || self.goal.span.end > self.record.tip.span().end
+            || !self.ownership.holds(&self.seen)
+            || !is_fit_to_follow(self.node);
+        let longest = LOOK_INTERVAL_MAX.min(self.node.streams.cleaning_period / 2);
+        let interval = if is_unsettled { LOOK_INTERVAL_WHILE_UNSETTLED } else { longest };
+        let to_pin = self.lengths_to_pin(stream);
+        self.looked_at.is_none_or(|then| then.elapsed() >= interval)
+            || self.stored.is_some_and(|(revision, tried_at)| {
+                revision != self.revision && tried_at.elapsed() >= STORING_INTERVAL
+            })
+            || to_pin != self.pins.keys().copied().collect()
+            || (stream.is_at_rest() && (self.is_finished() || self.has_overdue()))
     }
 
     async fn is_outrun(&self) -> anyhow::Result<bool> {
@@ -168,11 +193,13 @@ impl<'a> Follower<'a> {
             written_at: now,
             stored: None,
             seen,
+            looked_at: None,
             newest,
             goal,
             grown_at: now,
             caught_up_at: now,
             needless: Needless::default(),
+            unpublished: Some(Vec::new()),
             pins: HashMap::new(),
         };
         Ok(Some((follower, stream)))
@@ -180,9 +207,19 @@ impl<'a> Follower<'a> {
 
     /// False if the record has been changed by another.
     async fn publish(&mut self, stream: &mut Stream) -> bool {
-        let Advance { tip, stored_bytes, needless } = stream.take_advance().await;
+        let Advance { tip, stored_bytes, mut needless } = stream.take_advance().await;
+        let has_moved = tip.span().end > self.record.tip.span().end;
+        // An index or a merge is no reason to end a rival that may be about to move the tip.
+        if let Some(unpublished) = &mut self.unpublished
+            && !has_moved
+            && tip != self.record.tip
+            && tip.span().end < self.goal.span.end
+        {
+            unpublished.append(&mut needless);
+            return true;
+        }
         if tip != self.record.tip {
-            let has_moved = tip.span().end > self.record.tip.span().end;
+            needless.extend(self.unpublished.take().into_iter().flatten());
             let mut record = Record { tip, stored_bytes, ..self.record.successor() };
             if has_moved {
                 (record.failures, record.stop) = (0, None);
@@ -217,7 +254,7 @@ impl<'a> Follower<'a> {
                     return true;
                 }
                 Ok(None) => return false,
-                Err(_) => sleep(POLL_INTERVAL).await,
+                Err(_) => sleep(TICK).await,
             }
         }
     }
@@ -225,21 +262,21 @@ impl<'a> Follower<'a> {
     /// Takes in what others have done. False if this follower is to end.
     async fn look(&mut self, stream: &Stream) -> anyhow::Result<bool> {
         let (registry, id) = (&self.node.streams, self.id);
-        let newest = Newest::read(registry, id, self.record.claim, Some(&self.newest));
-        let (seen, newest) = tokio::join!(registry.ledger.snapshot(id), newest);
-        self.seen = seen?;
+        // In this order, it sees every length that the snapshot announces.
+        self.seen = registry.ledger.snapshot(id).await?;
         if self.seen.record.revision != self.revision || self.seen.backlog.revision == 0 {
             return Ok(false);
         }
-        let Some(newest) = newest? else { return Ok(false) };
+        let newest = Newest::read(registry, id, self.record.claim, Some(&self.newest)).await?;
+        let Some(newest) = newest else { return Ok(false) };
         self.aim(stream, newest);
         if is_fit_to_follow(self.node) {
-            self.ownership.regain(&registry.ledger, &self.seen).await?;
+            self.ownership.regain(&self.seen).await?;
         } else if self.seen.owner.is_some() && !self.ownership.holds(&self.seen) {
             return Ok(false);
         } else {
             // It goes on until another node has come, since all may be as badly off.
-            self.ownership.release(&registry.ledger).await;
+            self.ownership.release().await;
         }
         self.pin_lengths(stream).await?;
         if self.stored.is_none_or(|(_, tried_at)| tried_at.elapsed() >= STORING_INTERVAL) {
@@ -282,9 +319,14 @@ impl<'a> Follower<'a> {
     }
 
     /// The newest length needs no pin, so a follower that keeps up writes none.
-    async fn pin_lengths(&mut self, stream: &Stream) -> anyhow::Result<()> {
-        let (registry, mut in_use) = (&self.node.streams, stream.lengths_in_use());
+    fn lengths_to_pin(&self, stream: &Stream) -> HashSet<RecordingId> {
+        let mut in_use = stream.lengths_in_use();
         in_use.remove(&self.newest.entry.length.id);
+        in_use
+    }
+
+    async fn pin_lengths(&mut self, stream: &Stream) -> anyhow::Result<()> {
+        let (registry, mut in_use) = (&self.node.streams, self.lengths_to_pin(stream));
         self.pins.retain(|length, lease| !lease.has_expired() && in_use.remove(length));
         for length in in_use {
             let lease = Lease::hold(&registry.ledger.etcd, HOLD_LIFE).await?;
@@ -298,12 +340,8 @@ impl<'a> Follower<'a> {
     /// Deletes what no further tip has come to delete, and retires a stream that is finished. False as for
     /// [`Follower::look`].
     async fn rest(&mut self) -> anyhow::Result<bool> {
-        let is_finished = (self.goal.is_last || self.grown_at.elapsed() >= QUIET_AFTER)
-            && self.needless.is_empty();
-        let has_overdue = self.written_at.elapsed() >= needless::KEPT_FOR
-            && self.needless.due(self.seen.oldest_read).is_some();
-        let kept_from = self.goal.kept_from;
-        if has_overdue || (is_finished && self.record.kept_from < kept_from) {
+        let (is_finished, kept_from) = (self.is_finished(), self.goal.kept_from);
+        if self.has_overdue() || (is_finished && self.record.kept_from < kept_from) {
             return Ok(self
                 .replace_and_delete(Record { kept_from, ..self.record.successor() })
                 .await);
@@ -312,6 +350,15 @@ impl<'a> Follower<'a> {
             self.store_tip().await;
         }
         Ok(!is_finished || !self.node.streams.ledger.retire(self.id, &self.seen).await?)
+    }
+
+    fn is_finished(&self) -> bool {
+        (self.goal.is_last || self.grown_at.elapsed() >= QUIET_AFTER) && self.needless.is_empty()
+    }
+
+    fn has_overdue(&self) -> bool {
+        self.written_at.elapsed() >= needless::KEPT_FOR
+            && self.needless.due(self.seen.oldest_read).is_some()
     }
 
     async fn halt(&mut self, halt: Halt) -> anyhow::Result<Ending> {

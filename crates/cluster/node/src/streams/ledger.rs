@@ -5,27 +5,28 @@ use std::collections::{HashMap, HashSet};
 use contrail_catalog::{Entry, STREAM_RECORDS};
 use contrail_engine::{StreamId, StreamView};
 use contrail_etcd::{
-    Compare, CompareOp, Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, Txn, TxnOp, reads,
+    Compare, CompareOp, Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, MEMBERS_PREFIX, Txn,
+    TxnOp, reads,
 };
 use contrail_machine::InstructionCount;
 use contrail_peers::PeerId;
 use contrail_query::Policy;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::record::{Backlog, Record, Save};
 use crate::queries::unix_milliseconds;
 
 /// A [`Backlog`], for as long as the stream needs a follower.
 const BACKLOGS: &str = "/contrail/streams/backlogs/";
-/// The name of the follower's node, under a lease of that follower's own. It only keeps others from repeating the work.
+/// The follower's [`Host`], under a lease that its node's followers share. It only keeps others from repeating the work.
 const OWNERS: &str = "/contrail/streams/owners/";
 /// And then `/NODE/LEASE`: the revision of the oldest record whose root that node's queries read, under that lease.
 const READERS: &str = "/contrail/streams/readers/";
 const KEYS_PER_PAGE: i64 = 2000;
 const ATTEMPTS_MAX: usize = 8;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Ledger {
     pub(super) etcd: Etcd,
 }
@@ -46,14 +47,34 @@ pub(super) struct Snapshot {
     pub(super) owner: Option<Owner>,
     /// `None` if no node has queries about the run.
     pub(super) oldest_read: Option<i64>,
+    /// At which it was read, or 0 for one of many.
+    pub(super) revision: i64,
+}
+
+/// The streams that need a follower and have none.
+#[derive(Debug, Default)]
+pub(super) struct Orphans {
+    pub(super) streams: Vec<StreamId>,
+    /// How many streams need a follower, whether or not they have one.
+    pub(super) wanted: usize,
+    /// A node that has just died is still among these.
+    pub(super) members: usize,
 }
 
 #[derive(Debug)]
 pub(super) struct Owner {
-    pub(super) node: String,
+    /// `None` if it cannot be decoded.
+    pub(super) host: Option<Host>,
     pub(super) lease: LeaseId,
     /// At which it has taken the stream.
     pub(super) revision: i64,
+}
+
+/// The process that a follower runs in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Host {
+    pub(super) node: String,
+    pub(super) peer: PeerId,
 }
 
 impl Ledger {
@@ -85,24 +106,28 @@ impl Ledger {
         let gets =
             [STREAM_RECORDS, BACKLOGS, OWNERS].map(|prefix| TxnOp::get(key(prefix, id), None));
         let readers = TxnOp::get(format!("{READERS}{id}/"), Some(GetOptions::new().with_prefix()));
-        let found =
-            reads(&self.etcd.txn(Txn::new().and_then([&gets[..], &[readers]].concat())).await?);
+        let response = self.etcd.txn(Txn::new().and_then([&gets[..], &[readers]].concat())).await?;
+        let found = reads(&response);
         let [record, backlog, owner, readers] = &found[..] else {
             unreachable!("each get has a reply")
         };
-        Ok(Snapshot::decode([record, backlog, owner].map(|found| found.first()), readers))
+        let seen = Snapshot::decode([record, backlog, owner].map(|found| found.first()), readers);
+        Ok(Snapshot { revision: response.revision(), ..seen })
     }
 
     /// Asks for the run to be linked as far as the entry's length, unless it is or its follower has given up.
-    pub(super) async fn announce(&self, id: StreamId, entry: &Entry) -> Result<(), Error> {
+    /// Returns whether it is linked for any readers.
+    pub(super) async fn announce(&self, id: StreamId, entry: &Entry) -> Result<bool, Error> {
         let end = entry.length.facts.instructions;
         for _ in 0..ATTEMPTS_MAX {
-            let Snapshot { record, backlog, .. } = self.snapshot(id).await?;
+            let Snapshot { record, backlog, oldest_read, .. } = self.snapshot(id).await?;
             let mut conditions = vec![unchanged(BACKLOGS, id, backlog.revision)];
             let (mut changes, mut backlog) = (Vec::new(), backlog.value.unwrap_or_default());
             let mut linked = InstructionCount(0);
             match record.value {
-                Some(record) if record.is_of_later_format() || !record.can_grow() => return Ok(()),
+                Some(record) if record.is_of_later_format() || !record.can_grow() => {
+                    return Ok(false);
+                }
                 // Version 0.2.0 could give a run the claim of another that began alike.
                 Some(record) if record.is_of_this_format() && record.claim == entry.folder => {
                     linked = record.tip.span().end;
@@ -113,12 +138,12 @@ impl Ledger {
                 }
             }
             if end <= linked || (end <= backlog.end() && changes.is_empty()) {
-                return Ok(());
+                return Ok(oldest_read.is_some());
             }
             backlog.add(Save { end, unix_milliseconds: unix_milliseconds() }, linked);
             changes.push(put(BACKLOGS, id, &backlog));
             if self.etcd.txn(Txn::new().when(conditions).and_then(changes)).await?.succeeded() {
-                return Ok(());
+                return Ok(oldest_read.is_some());
             }
         }
         Err(contended())
@@ -179,31 +204,49 @@ impl Ledger {
         self.etcd.txn(Txn::new().and_then(deletes)).await.map(drop)
     }
 
-    /// The streams that need a follower and have none. While there are none, this costs etcd little.
-    pub(super) async fn orphans(&self) -> Result<Vec<StreamId>, Error> {
-        let get = |options: GetOptions| {
-            let gets =
-                [BACKLOGS, OWNERS].map(|it| TxnOp::get(it, Some(options.clone().with_prefix())));
-            self.etcd.txn(Txn::new().and_then(gets))
+    /// While there are none, this costs etcd little.
+    pub(super) async fn orphans(&self) -> Result<Orphans, Error> {
+        let gets = |options: GetOptions| {
+            [BACKLOGS, OWNERS].map(|it| TxnOp::get(it, Some(options.clone().with_prefix())))
         };
-        let counts = get(GetOptions::new().with_count_only()).await?;
+        let counting = || GetOptions::new().with_count_only();
+        let counts = self.etcd.txn(Txn::new().and_then(gets(counting()))).await?;
         if counts.gets()[0].count() == counts.gets()[1].count() {
-            return Ok(Vec::new());
+            return Ok(Orphans::default());
         }
-        let found = reads(&get(GetOptions::new().with_keys_only()).await?);
-        let owned = HashSet::<_>::from_iter(found[1].iter().filter_map(|it| id_in(OWNERS, it)));
-        Ok(found[0]
-            .iter()
-            .filter_map(|it| id_in(BACKLOGS, it))
-            .filter(|id| !owned.contains(id))
-            .collect())
+        let members = TxnOp::get(MEMBERS_PREFIX, Some(counting().with_prefix()));
+        let gets = [&gets(GetOptions::new().with_keys_only())[..], &[members]].concat();
+        let response = self.etcd.txn(Txn::new().and_then(gets)).await?;
+        let [backlogs, owners, members] = response.gets() else {
+            unreachable!("each get has a reply")
+        };
+        let owned = HashSet::<_>::from_iter(owners.kvs().iter().filter_map(|it| id_in(OWNERS, it)));
+        let wanted = backlogs.kvs().iter().filter_map(|it| id_in(BACKLOGS, it));
+        Ok(Orphans {
+            streams: wanted.filter(|id| !owned.contains(id)).collect(),
+            wanted: backlogs.kvs().len(),
+            members: members.count() as usize,
+        })
+    }
+
+    pub(super) async fn owned_under(&self, lease: LeaseId) -> Result<Vec<StreamId>, Error> {
+        let keys = self.etcd.keys_under(lease).await?;
+        let id_of = |key: &Vec<u8>| parse_id(str::from_utf8(key).ok()?.strip_prefix(OWNERS)?);
+        Ok(keys.iter().filter_map(id_of).collect())
+    }
+
+    /// Frees the stream, if `host` has it.
+    pub(super) async fn disown(&self, id: StreamId, host: &Host) -> Result<(), Error> {
+        let is_its = Compare::value(key(OWNERS, id), CompareOp::Equal, encode(host));
+        let delete = TxnOp::delete(key(OWNERS, id), None);
+        self.etcd.txn(Txn::new().when([is_its]).and_then([delete])).await.map(drop)
     }
 
     /// False if the stream needs no follower any more, or has an owner who has come after `revision`.
     pub(super) async fn adopt(
         &self,
         id: StreamId,
-        node: &str,
+        host: &Host,
         lease: &Lease,
         revision: i64,
     ) -> Result<bool, Error> {
@@ -211,7 +254,7 @@ impl Ledger {
         let is_free = Compare::mod_revision(key(OWNERS, id), CompareOp::Less, revision + 1);
         let adopt = Txn::new()
             .when([is_wanted, is_free])
-            .and_then([TxnOp::put(key(OWNERS, id), encode(&node), lease.attach())])
+            .and_then([TxnOp::put(key(OWNERS, id), encode(host), lease.attach())])
             .or_else([TxnOp::get(key(OWNERS, id), None)]);
         let response = self.etcd.txn(adopt).await?;
         let is_own = |owner: &KeyValue| owner.lease() == lease.id().0;
@@ -248,11 +291,12 @@ impl Snapshot {
             record: Seen::decode(record),
             backlog: Seen::decode(backlog),
             owner: owner.map(|it| Owner {
-                node: it.json().unwrap_or_default(),
+                host: it.json().ok(),
                 lease: LeaseId(it.lease()),
                 revision: it.mod_revision(),
             }),
             oldest_read: readers.iter().map(|reader| reader.json().unwrap_or(0)).min(),
+            revision: 0,
         }
     }
 }

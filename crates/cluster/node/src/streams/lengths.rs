@@ -18,6 +18,13 @@ pub(super) struct Located {
     pub(super) entry: Entry,
 }
 
+/// What a recording that has been saved is a length of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Announced {
+    NoRun,
+    Run { has_readers: bool },
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Coverage {
     /// The graph has all of the length.
@@ -30,13 +37,14 @@ pub(super) enum Coverage {
 }
 
 impl StreamRegistry {
-    /// For a recording that has just been saved. False if it is no length of a growing run.
-    pub(crate) async fn announce_saved(&self, entry: &Entry) -> Result<bool, Error> {
-        let Some(run) = self.run_of(entry).await? else { return Ok(false) };
+    /// For a recording that has just been saved.
+    pub(crate) async fn announce_saved(&self, entry: &Entry) -> Result<Announced, Error> {
+        let Some(run) = self.run_of(entry).await? else { return Ok(Announced::NoRun) };
+        let mut has_readers = false;
         for &policy in &self.followed {
-            self.ledger.announce(StreamId { run, policy }, entry).await?;
+            has_readers |= self.ledger.announce(StreamId { run, policy }, entry).await?;
         }
-        Ok(true)
+        Ok(Announced::Run { has_readers })
     }
 
     /// Has a run linked as far as this length. False if the length needs a graph of its own.

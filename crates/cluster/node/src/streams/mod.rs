@@ -5,6 +5,7 @@
 //! other nodes read the tips while they have queries about the run.
 
 mod adoption;
+mod changes;
 mod cleaning;
 mod follower;
 mod ledger;
@@ -13,6 +14,7 @@ mod needless;
 mod ownership;
 mod reading;
 mod record;
+mod silence;
 mod status;
 mod stored_tips;
 #[cfg(test)]
@@ -27,7 +29,9 @@ use contrail_peers::PeerId;
 use contrail_query::Policy;
 
 pub(crate) use self::adoption::Followers;
+use self::changes::Changes;
 use self::ledger::Ledger;
+pub(crate) use self::lengths::Announced;
 use self::reading::Readings;
 pub(crate) use self::reading::StreamReader;
 
@@ -45,6 +49,7 @@ pub(crate) struct StreamRegistry {
     /// Every growing run is followed under these. Under the others, a stream goes only as far as queries have asked.
     followed: Vec<Policy>,
     readings: Readings,
+    changes: Changes,
 }
 
 impl StreamRegistry {
@@ -65,6 +70,7 @@ impl StreamRegistry {
             cleaning_period: cleaning::period(limits),
             followed: Policy::ALL.into_iter().filter(is_followed).collect(),
             readings: Readings::default(),
+            changes: Changes::default(),
         })
     }
 }

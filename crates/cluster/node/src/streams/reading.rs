@@ -20,8 +20,9 @@ use super::{HOLD_LIFE, StreamRegistry};
 
 /// The queries of an incident come within this long of one another.
 const READING_LASTS: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-const POLL_INTERVAL_WHILE_AWAITED: Duration = Duration::from_millis(25);
+/// A node hears of each change at once. These are for a watch that has stalled.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const POLL_INTERVAL_WHILE_AWAITED: Duration = Duration::from_millis(200);
 /// A reader's key is written at most this often, unless it has lost its lease.
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(3);
 /// While the tip stands still, a query asks this often whether its length is still to be linked.
@@ -127,6 +128,13 @@ impl Readings {
         Some(reading.clone())
     }
 
+    /// The streams whose tips this node's queries are waiting for.
+    pub(super) fn awaited(&self) -> Vec<StreamId> {
+        let readings = self.0.lock().unwrap();
+        let awaited = readings.iter().filter(|(_, reading)| reading.newest.receiver_count() > 0);
+        awaited.map(|(&id, _)| id).collect()
+    }
+
     /// Whether the reading has ended, since no query has needed it for a while.
     fn end_if_unused(&self, id: StreamId, reading: &Reading) -> bool {
         let mut readings = self.0.lock().unwrap();
@@ -156,14 +164,16 @@ impl StreamRegistry {
     }
 
     async fn keep_reading(self: Arc<Self>, id: StreamId, reading: Arc<Reading>) {
-        let mut registration = None;
+        let (mut registration, mut changes) = (None, self.changes.listen(&self.ledger.etcd, id));
         while !self.readings.end_if_unused(id, &reading) {
             // Without etcd, the last record serves. A query that finds its objects gone is planned again.
             _ = self.register(id, reading.oldest_held(), &mut registration).await;
             let is_awaited = reading.newest.receiver_count() > 0;
+            let revision = reading.newest.borrow().revision;
             tokio::select! {
                 () = sleep(if is_awaited { POLL_INTERVAL_WHILE_AWAITED } else { POLL_INTERVAL }) => {}
                 () = reading.has_waiter.notified() => {}
+                () = changes.change_after(revision) => {}
             }
             let revision = reading.newest.borrow().revision;
             if let Ok(seen) = self.ledger.record(id).await {

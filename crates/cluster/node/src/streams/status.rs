@@ -78,7 +78,7 @@ fn describe(id: StreamId, seen: &Snapshot) -> Option<Follower> {
         linked_until: end.0.into(),
         lag_seconds: lag as f64 / 1000.0,
         stored_bytes: record.stored_bytes.into(),
-        node: seen.owner.as_ref().map(|owner| owner.node.clone()),
+        node: seen.owner.as_ref().and_then(|owner| Some(owner.host.clone()?.node)),
         stopped: stopped.map(|stop| stop.reason.clone()),
     })
 }

@@ -16,8 +16,8 @@ use contrail_store::ChunkCache;
 use object_store::memory::InMemory;
 use tokio::time::{sleep, timeout};
 
-use super::ledger::{Ledger, Snapshot};
-use super::ownership::Ownership;
+use super::ledger::{Host, Ledger, Snapshot};
+use super::ownership::{Owners, Ownership};
 use super::record::Record;
 use super::{StreamReader, StreamRegistry};
 
@@ -58,17 +58,15 @@ impl Bench {
         StreamView { root: None, generation, revision, can_grow: true, hold: Arc::new(()) }
     }
 
-    /// Waits until the stream is free.
-    async fn take(&self, id: StreamId, node: &str) -> Ownership {
-        until_ok(async || Ownership::take(&self.ledger, id, node).await.ok().flatten().ok_or(()))
-            .await
+    fn node(&self, name: &str) -> Arc<Owners> {
+        Owners::new(self.ledger.clone(), Host { node: name.into(), peer: PeerId(1) })
     }
 
     async fn regain(&self, ownership: &mut Ownership) {
         until_ok(async || {
             let seen = self.snapshot(ownership.id).await;
             let holds = ownership.holds(&seen);
-            _ = ownership.regain(&self.ledger, &seen).await;
+            _ = ownership.regain(&seen).await;
             holds.then_some(()).ok_or(())
         })
         .await;
@@ -79,6 +77,11 @@ impl Bench {
         until_ok(async || self.ledger.discard_if_damaged(STREAM, view).await).await.revision
             != before
     }
+}
+
+/// Waits until the stream is free.
+async fn take(id: StreamId, node: &Arc<Owners>) -> Ownership {
+    until_ok(async || node.take(id).await.ok().flatten().ok_or(())).await
 }
 
 fn new_record() -> Record {
@@ -102,20 +105,21 @@ async fn until_ok<T, E>(mut call: impl AsyncFnMut() -> Result<T, E>) -> T {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_ownership_without_a_follower_ends_though_its_node_follows_another_run() {
     let bench = Bench::start().await;
-    let _followed = bench.take(OTHER, "alpha").await;
-    drop(bench.take(STREAM, "alpha").await);
-    bench.take(STREAM, "beta").await;
+    let alpha = bench.node("alpha");
+    let _followed = take(OTHER, &alpha).await;
+    drop(take(STREAM, &alpha).await);
+    take(STREAM, &bench.node("beta")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_followers_the_first_to_publish_keeps_the_stream_though_its_lease_has_lapsed() {
     let bench = Bench::start().await;
-    let mut first = bench.take(STREAM, "alpha").await;
-    first.release(&bench.ledger).await;
+    let mut first = take(STREAM, &bench.node("alpha")).await;
+    first.release().await;
     bench.regain(&mut first).await;
 
-    first.release(&bench.ledger).await;
-    let _second = bench.take(STREAM, "beta").await;
+    first.release().await;
+    let _second = take(STREAM, &bench.node("beta")).await;
     let shared = bench.snapshot(STREAM).await.record;
     bench.write(STREAM, new_record()).await;
     let late =
@@ -174,6 +178,7 @@ async fn a_silent_etcd_is_not_taken_to_say_that_a_length_has_no_stream() {
         cleaning_period: LIMIT,
         followed: vec![STREAM.policy],
         readings: Default::default(),
+        changes: Default::default(),
     });
     let (reader, length) = (StreamReader(registry.clone()), RecordingId([7; 32]));
     let (lineage, view, status, deletion) = tokio::join!(

@@ -57,6 +57,7 @@ impl Merge {
     pub fn new(layout: Layout, volumes: &[Volume]) -> Result<Merge, Error> {
         ensure(!volumes.is_empty(), "there is nothing to merge")?;
         let inputs = Manifest::of(volumes.iter().cloned())?;
+        ensure(inputs.indexed_segments() == inputs.segments.len(), "a volume has no index")?;
         let wanted = (inputs.index_bytes() / layout.bucket_bytes.max(1)).min(BUCKETS_MAX as u64);
         let most = inputs.indexes.iter().map(|index| index.buckets.len()).max().unwrap_or(1);
         Ok(Merge { layout, inputs, buckets: (wanted as usize).next_power_of_two().max(most) })

@@ -28,17 +28,20 @@ mod sorting;
 pub(crate) mod tree;
 
 pub use families::Memory;
+pub(crate) use families::{Predecessor, provisional_families};
 pub use merge::{Merge, due_merge};
 use serde::{Deserialize, Serialize};
 pub(crate) use sorting::Sorter;
 
 use self::{
     entries::{Entry, Group},
+    families::{Member, Provisional},
     tree::TreeWriter,
 };
 use crate::{
     Error, Manifest, Objects, Volume,
-    link::Layout,
+    error::ensure,
+    link::{Layout, threads::in_order},
     manifest::{Index, Kind, Segment},
     read::store::Store,
 };
@@ -50,6 +53,8 @@ pub(crate) const STORE_BYTES: usize = 64 << 20;
 /// Some segments with their directory, and with no other entries yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Draft(pub(crate) Volume);
+
+type AddMembers<'a> = &'a mut dyn FnMut(&[Member]) -> Result<(), Error>;
 
 impl Layout {
     /// Makes a volume of some segments, which follow those of the `earlier` volumes. The oldest of
@@ -77,17 +82,50 @@ impl Layout {
         prefix: &str,
         objects: &dyn Objects,
     ) -> Result<Draft, Error> {
+        self.draft(earlier, segments, prefix, objects, |store, add| {
+            (0..store.manifest.segments.len())
+                .try_for_each(|at| add(memory.name(store, at, self.most_members_remembered)?))
+        })
+    }
+
+    /// The same for segments that each come with their [provisional families](provisional_families).
+    pub(crate) fn rename_families(
+        &self,
+        earlier: &[Volume],
+        (segments, families): (Vec<Segment>, Vec<&[u8]>),
+        threads: usize,
+        prefix: &str,
+        objects: &dyn Objects,
+    ) -> Result<Draft, Error> {
+        ensure(earlier.iter().all(|it| !it.index.is_absent()), "a volume has no index")?;
+        let (tasks, mut memory) = (Vec::from_iter(families.iter().enumerate()), Memory::default());
+        self.draft(earlier, segments, prefix, objects, |store, add| {
+            let segments = &store.manifest.segments;
+            let decode =
+                |&(at, series): &(usize, &&[u8])| Provisional::decode(&segments[at], series);
+            in_order(threads, &tasks, decode, |&(at, _), provisional| {
+                add(memory.rename(store, at, provisional?, self.most_members_remembered)?)
+            })
+        })
+    }
+
+    /// `name` is to pass each segment's members to its second argument, in order.
+    fn draft(
+        &self,
+        earlier: &[Volume],
+        segments: Vec<Segment>,
+        prefix: &str,
+        objects: &dyn Objects,
+        name: impl FnOnce(&mut Store<'_>, AddMembers<'_>) -> Result<(), Error>,
+    ) -> Result<Draft, Error> {
         let indexes = earlier.iter().map(|volume| volume.index.clone()).collect();
         let manifest = Manifest { segments, indexes };
-        let mut store = Store::new(&manifest, objects, STORE_BYTES);
         let (mut directory, mut entries) = (TreeWriter::new(self, prefix, objects), Vec::new());
-        for at in 0..manifest.segments.len() {
-            let members = memory.name(&mut store, at, self.most_members_remembered)?.iter();
-            entries.clear();
-            entries
-                .extend(members.map(|it| Entry::note(Group::DIRECTORY, it.key, Some(it.family))));
-            directory.add(&entries)?;
-        }
+        name(&mut Store::new(&manifest, objects, STORE_BYTES), &mut |members| {
+            let entry = |it: &Member| Entry::note(Group::DIRECTORY, it.key, Some(it.family));
+            entries.splice(.., members.iter().map(entry));
+            directory.add(&entries)
+        })?;
         let index = Index::new(&manifest.segments, directory.finish()?, Vec::new());
         Ok(Draft(Volume { segments: manifest.segments, index }))
     }
@@ -101,12 +139,7 @@ impl Layout {
         prefix: &str,
         objects: &dyn Objects,
     ) -> Result<Volume, Error> {
-        let all = || earlier.iter().chain([&volume]);
-        let recent = all().flat_map(|volume| &volume.segments).rev();
-        let mut segments =
-            Vec::from_iter(recent.take(volume.segments.len() + copies::SEGMENTS_BEHIND).cloned());
-        segments.reverse();
-        let manifest = Manifest { segments, indexes: all().map(|it| it.index.clone()).collect() };
+        let manifest = manifest_for_sorting(earlier, &volume);
         let (mut store, mut shares) = (Store::new(&manifest, objects, STORE_BYTES), Vec::new());
         let mut sorter = Sorter::new(1);
         for at in manifest.segments.len() - volume.segments.len()..manifest.segments.len() {
@@ -118,6 +151,16 @@ impl Layout {
         volume.index.buckets = vec![self.write_bucket(&shares, prefix, objects)?];
         Ok(volume)
     }
+}
+
+/// The draft's segments come last in it.
+pub(crate) fn manifest_for_sorting(earlier: &[Volume], draft: &Volume) -> Manifest {
+    let all = || earlier.iter().chain([draft]);
+    let recent = all().flat_map(|volume| &volume.segments).rev();
+    let mut segments =
+        Vec::from_iter(recent.take(draft.segments.len() + copies::SEGMENTS_BEHIND).cloned());
+    segments.reverse();
+    Manifest { segments, indexes: all().map(|it| it.index.clone()).collect() }
 }
 
 impl Draft {

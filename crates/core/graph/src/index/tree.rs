@@ -18,7 +18,7 @@ const MOST_AT_TOP: usize = 4;
 /// Most trees have no entry in these, and then no query need look for one.
 const RARE_GROUPS: [Group; 2] = [Group::LONG_RUNS, Group::COPIES];
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tree {
     pub(crate) folder: Folder,
     /// How many levels of *pages*, which are lists of children, lie between the top and the blocks.

@@ -6,10 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Error,
-    coding::{Hash, deserialize, put_section, quick_hash, serialize, take_section},
-};
+use crate::coding::{Hash, quick_hash};
 
 /// Digests of all pruned epochs up to the start of one epoch, and up to its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,14 +19,6 @@ impl Basis {
     /// `epoch` is the digest of the pruned epoch itself.
     pub(super) fn new(before: Hash, epoch: Hash) -> Basis {
         Basis { before, after: quick_hash([before, epoch].as_flattened()) }
-    }
-
-    pub(super) fn put(self, bytes: &mut Vec<u8>) {
-        put_section(bytes, &serialize(&self));
-    }
-
-    pub(super) fn take(bytes: &mut &[u8]) -> Result<Basis, Error> {
-        deserialize(take_section(bytes)?)
     }
 }
 

@@ -1,48 +1,29 @@
 //! A segment's *changes*: the live locations whose names its epoch sets or ends.
 //!
 //! They tell an explanation where a value lies, and a question what a location holds, which the nodes
-//! cannot. A stream's changes list every location that the epoch writes, and so are also the log of its names.
+//! cannot. Unless its wave was closed, they list every location that the epoch writes, and so are also the log of the names.
 
-use super::{
-    Layout,
-    pieces::{Piece, Slots},
-    pruned::Pruned,
-    shards::{Stretch, merge, take_pieces, take_stretches},
-    transfer::{Evaluated, Transfer, resolve},
-};
+use super::{Layout, pieces::Piece, pruned::Header, shards::Stretch};
 use crate::{
-    Error,
-    coding::take_section,
     events::INPUTS,
-    keys::{LASTING, NO_NAME, READ_BY_SHARDS, READ_BY_TRANSFERS, STREAMED},
+    keys::{LASTING, NO_NAME, READ_BY_SHARDS, STREAMED},
     records::{Head, SeriesEncoder},
 };
 
 impl Layout {
+    /// The `exits` have their names in the graph.
     pub(super) fn encode_changes(
         &self,
-        transfer: &Transfer<'_>,
-        pruned: &Pruned<'_>,
-        evaluated: &Evaluated<'_>,
-    ) -> Result<Vec<u8>, Error> {
-        let slots = Slots::new(&evaluated.slots);
-        let named = |exits: &[Piece]| resolve(exits, &pruned.header, evaluated, &slots);
-        let recent = [pruned.header.positions[INPUTS], 0, LASTING + evaluated.first_node, 0];
+        header: &Header,
+        first_node: u64,
+        retired: &[Stretch],
+        exits: &[Piece],
+    ) -> Vec<u8> {
+        let recent = [header.positions[INPUTS], 0, LASTING + first_node, 0];
         let mut series = SeriesEncoder::new(recent, self.block_bytes);
-        if pruned.header.shards == 0 {
-            push_changes(&mut series, STREAMED, transfer.retired, &named(transfer.exits));
-            return Ok(series.finish());
-        }
-        let (mut entries, mut retired) = (pruned.entries, vec![Vec::new(); pruned.header.shards]);
-        for retired in &mut retired {
-            // The slots come first, and are passed over.
-            let mut section = take_section(&mut entries)?;
-            (0..2).try_for_each(|_| take_stretches(&mut section, retired))?;
-        }
-        let exits = named(&take_pieces(&mut { pruned.exits })?);
-        push_changes(&mut series, READ_BY_SHARDS, &merge(&retired), &exits);
-        push_changes(&mut series, READ_BY_TRANSFERS, transfer.retired, &named(transfer.exits));
-        Ok(series.finish())
+        let list = if header.names_serve_from.is_some() { STREAMED } else { READ_BY_SHARDS };
+        push_changes(&mut series, list, retired, exits);
+        series.finish()
     }
 }
 

@@ -1,16 +1,19 @@
-//! The steps of a link that come after its segments: they make one volume of those, with its index.
-
-use std::ops::Range;
+//! The steps of a wave that come after its segments: they make one volume of those, with its index.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, basis::Basis};
+use super::{
+    Layout,
+    stream::{Published, Tip, visit_stored},
+    wave::WrittenSegment,
+    writer::FolderWriter,
+};
 use crate::{
-    Error, Manifest, Objects, Volume, VolumeEntry,
+    Error, Manifest, Objects, Root, VolumeEntry,
     coding::{Hash, deserialize, hash, put_section, serialize, take_section},
     error::ensure,
-    index::{BUCKETS_MAX, Memory, STORE_BYTES, Sorter, tree::Tree},
-    manifest::{Kind, Segment},
+    index::{BUCKETS_MAX, Memory, STORE_BYTES, Sorter, manifest_for_sorting, tree::Tree},
+    manifest::{Folder, Kind, Stored},
     read::store::Store,
 };
 
@@ -19,7 +22,7 @@ const SORTS_PER_BUCKET: usize = 4;
 /// A long run gets more buckets than it has shards, or most cores would wait while the index is made.
 const INSTRUCTIONS_PER_BUCKET_MAX: u64 = 16_000_000_000;
 
-/// How a link with so many shards ends.
+/// How a wave with so many shards ends.
 #[derive(Clone, Copy, Debug)]
 pub struct Finish {
     layout: Layout,
@@ -29,19 +32,24 @@ pub struct Finish {
 /// Each kind of step needs all steps of the kind before it. All but the first also take the first's note.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FinishStep {
-    NameFamilies,
+    RenameFamilies,
     /// For one stretch of the segments.
     SortEntries(usize),
     WriteBucket(usize),
     Publish,
 }
 
-/// What [`Finish::name_families`] hands on.
+/// What [`Finish::rename_families`] hands on.
 #[derive(Serialize, Deserialize)]
 struct DraftNote {
+    earlier: Root,
     draft: VolumeEntry,
+    /// Of all epochs up to its end.
+    digest: Hash,
     /// Covers all blocks of the segments, but not their folders, since they may have been written again.
     fingerprint: Hash,
+    /// Lists the folders of the provisional families.
+    spent: (Folder, Stored),
 }
 
 /// Comes before what a later step hands on.
@@ -65,53 +73,55 @@ impl Finish {
         Finish::new(self.layout, self.buckets.max(wanted))
     }
 
-    /// The numbers of the steps that sort entries. Step 0 names the families.
-    pub fn sorts(&self) -> Range<usize> {
-        1..1 + SORTS_PER_BUCKET * self.buckets
+    /// How many steps sort entries.
+    pub fn sorts(&self) -> usize {
+        SORTS_PER_BUCKET * self.buckets
     }
 
-    /// The numbers of the steps that write buckets. The one after them is the last, and publishes.
-    pub fn buckets(&self) -> Range<usize> {
-        self.sorts().end..self.sorts().end + self.buckets
+    pub fn buckets(&self) -> usize {
+        self.buckets
     }
 
-    pub fn steps(&self) -> usize {
-        self.buckets().end + 1
-    }
-
-    pub fn step(&self, number: usize) -> FinishStep {
-        match number {
-            0 => FinishStep::NameFamilies,
-            _ if self.sorts().contains(&number) => {
-                FinishStep::SortEntries(number - self.sorts().start)
-            }
-            _ if self.buckets().contains(&number) => {
-                FinishStep::WriteBucket(number - self.buckets().start)
-            }
-            _ => FinishStep::Publish,
-        }
-    }
-
-    /// Checks that the segments' notes, in order, make up one graph from the start of the run, and that
-    /// every segment was named from the same pruned epochs. Returns a short note.
-    pub fn name_families(
+    /// Takes the notes of [`Wave::write`](super::Wave::write) in order, and checks that they are those of one wave
+    /// from this tip. It uses up to so many threads. Returns a short note.
+    pub fn rename_families(
         &self,
-        segment_notes: &[&[u8]],
+        tip: &Tip,
+        written: &[&[u8]],
+        threads: usize,
         prefix: &str,
         objects: &dyn Objects,
     ) -> Result<Vec<u8>, Error> {
-        let (mut segments, mut digest) = (Vec::<Segment>::new(), Hash::default());
-        for note in segment_notes {
-            let (basis, segment): (Basis, _) = deserialize(note)?;
-            ensure(basis.before == digest, "a segment is out of place, or of another attempt")?;
+        let (mut segments, mut families) = (Vec::new(), Vec::new());
+        let (mut digest, mut common) = (tip.digest(), None);
+        for bytes in written {
+            let WrittenSegment { wave, basis, segment, families: own } = deserialize(bytes)?;
+            let fits = (basis.before, wave) == (digest, *common.get_or_insert(wave));
+            ensure(fits, "a segment is out of place, or of another attempt")?;
             digest = basis.after;
             segments.push(segment);
+            families.push(own);
         }
         let blocks = Vec::from_iter(segments.iter().map(|it| (it.span, it.nodes, it.streams)));
-        let fingerprint = hash(&serialize(&blocks));
-        let draft =
-            self.layout.name_families(&[], segments, &mut Memory::default(), prefix, objects)?;
-        Ok(serialize(&DraftNote { draft: draft.as_volume().store(objects)?, fingerprint }))
+        let (fingerprint, earlier) = (hash(&serialize(&blocks)), tip.load_root(objects)?);
+        let stored = Vec::from_iter(families.iter().flatten().map(|(folder, it)| (folder, *it)));
+        let mut read = Vec::new();
+        visit_stored(&stored, objects, usize::MAX, |series| {
+            read.push(series.to_vec());
+            Ok(())
+        })?;
+        let mut read = read.iter().map(Vec::as_slice);
+        let series = families.iter().map(|it| it.as_ref().and_then(|_| read.next()).unwrap_or(&[]));
+        let (volumes, own) = (earlier.load_volumes(objects)?, (segments, series.collect()));
+        let draft = self.layout.rename_families(&volumes, own, threads, prefix, objects)?;
+        let draft = draft.as_volume().store(objects)?;
+        // Every step is sent the note, so this list goes by way of the store.
+        let prefix = format!("{prefix}/spent");
+        let mut folder = FolderWriter::new(objects, &prefix, self.layout.object_bytes);
+        let list =
+            folder.add(&serialize(&Vec::from_iter(stored.iter().map(|(folder, _)| folder))))?;
+        let spent = (folder.finish()?, list);
+        Ok(serialize(&DraftNote { earlier, draft, digest, fingerprint, spent }))
     }
 
     /// Returns a share for each bucket.
@@ -121,14 +131,16 @@ impl Finish {
         draft_note: &[u8],
         objects: &dyn Objects,
     ) -> Result<Vec<Vec<u8>>, Error> {
-        let DraftNote { draft, fingerprint } = deserialize(draft_note)?;
+        let DraftNote { earlier, draft, fingerprint, .. } = deserialize(draft_note)?;
         let label = |bucket| self.label(fingerprint, FinishStep::SortEntries(stretch), bucket);
         let mut shares = Vec::from_iter((0..self.buckets).map(label));
         let [first, end] =
-            [stretch, stretch + 1].map(|it| it * draft.segments as usize / self.sorts().len());
+            [stretch, stretch + 1].map(|it| it * draft.segments as usize / self.sorts());
         if first < end {
-            let Volume { segments, index } = draft.load_draft(objects)?;
-            let manifest = Manifest { segments, indexes: vec![index] };
+            let (earlier, volume) = (earlier.load_volumes(objects)?, draft.load_draft(objects)?);
+            let manifest = manifest_for_sorting(&earlier, &volume);
+            let [first, end] =
+                [first, end].map(|at| at + manifest.segments.len() - volume.segments.len());
             let mut store = Store::new(&manifest, objects, STORE_BYTES);
             let mut sorter = Sorter::new(self.buckets);
             for at in first..end {
@@ -144,7 +156,7 @@ impl Finish {
         Ok(shares)
     }
 
-    /// Takes the bucket's share from each stretch, in order. Stores the bucket as `prefix/...`, and
+    /// Takes the bucket's share from each stretch, in order. Stores the bucket and its share of the bridges as `prefix/...`, and
     /// returns a short note.
     pub fn write_bucket(
         &self,
@@ -154,8 +166,9 @@ impl Finish {
         prefix: &str,
         objects: &dyn Objects,
     ) -> Result<Vec<u8>, Error> {
-        let (DraftNote { fingerprint, .. }, mut series) = (deserialize(draft_note)?, Vec::new());
-        ensure(shares.len() == self.sorts().len(), "a share of a bucket is missing")?;
+        let (DraftNote { draft, fingerprint, .. }, mut series) =
+            (deserialize(draft_note)?, Vec::new());
+        ensure(shares.len() == self.sorts(), "a share of a bucket is missing")?;
         for (stretch, share) in shares.iter().enumerate() {
             let mut rest =
                 self.unlabel(share, fingerprint, FinishStep::SortEntries(stretch), bucket)?;
@@ -164,49 +177,69 @@ impl Finish {
             }
         }
         let tree = self.layout.write_bucket(&series, prefix, objects)?;
-        Ok([self.label(fingerprint, FinishStep::WriteBucket(bucket), bucket), serialize(&tree)]
-            .concat())
+        let bridges = self.layout.write_bridges(&draft, (bucket, self.buckets), prefix, objects)?;
+        let label = self.label(fingerprint, FinishStep::WriteBucket(bucket), bucket);
+        Ok([label, serialize(&(tree, bridges))].concat())
     }
 
-    /// The finished volume, given the buckets' notes in order.
-    pub fn volume(
+    /// Stores the volume, and a root that adds it to the tip's. It takes the buckets' notes in order, and that of
+    /// [`Wave::store_names`](super::Wave::store_names) if there is one.
+    pub fn extend(
         &self,
+        tip: &Tip,
         draft_note: &[u8],
         bucket_notes: &[&[u8]],
+        names_note: Option<&[u8]>,
         objects: &dyn Objects,
-    ) -> Result<Volume, Error> {
-        let DraftNote { draft, fingerprint } = deserialize(draft_note)?;
+    ) -> Result<Published, Error> {
+        let DraftNote { earlier, draft, digest, fingerprint, spent } = deserialize(draft_note)?;
         ensure(bucket_notes.len() == self.buckets, "a bucket is missing")?;
+        ensure(earlier == tip.load_root(objects)?, "a volume is of another tip")?;
         let mut volume = draft.load_draft(objects)?;
         for (bucket, note) in bucket_notes.iter().enumerate() {
-            let tree = self.unlabel(note, fingerprint, FinishStep::WriteBucket(bucket), bucket)?;
-            volume.index.buckets.push(deserialize::<Tree>(tree)?);
+            let note = self.unlabel(note, fingerprint, FinishStep::WriteBucket(bucket), bucket)?;
+            let (tree, bridges): (Tree, Vec<_>) = deserialize(note)?;
+            volume.index.buckets.push(tree);
+            volume.index.bridges.extend(bridges);
         }
-        Ok(volume)
+        volume.index.bridges.sort_by_key(|bridge| bridge.span.start);
+        Manifest::of([volume.clone()])?;
+        let mut published = tip.extended(&volume, digest, names_note, objects)?;
+        published.needless.extend(spent.0.names().chain([draft.name]));
+        visit_stored(&[(&spent.0, spent.1)], objects, usize::MAX, |list| {
+            let folders: Vec<Folder> = deserialize(list)?;
+            published.needless.extend(folders.iter().flat_map(Folder::names));
+            Ok(())
+        })?;
+        Ok(published)
     }
 
     /// Does every step on this thread.
     pub fn in_sequence(
         &self,
-        segment_notes: &[&[u8]],
+        tip: &Tip,
+        written: &[&[u8]],
+        names_note: Option<&[u8]>,
         prefix: &str,
         objects: &dyn Objects,
-    ) -> Result<Volume, Error> {
-        let draft = self.name_families(segment_notes, &format!("{prefix}/directory"), objects)?;
+    ) -> Result<Published, Error> {
+        let draft =
+            self.rename_families(tip, written, 1, &format!("{prefix}/directory"), objects)?;
         let sort = |stretch| self.sort_entries(stretch, &draft, objects);
-        let sorted = (0..self.sorts().len()).map(sort).collect::<Result<Vec<_>, _>>()?;
+        let sorted = (0..self.sorts()).map(sort).collect::<Result<Vec<_>, _>>()?;
         let write = |bucket: usize| {
             let shares = Vec::from_iter(sorted.iter().map(|shares| &shares[bucket][..]));
-            self.write_bucket(
-                bucket,
-                &draft,
-                &shares,
-                &format!("{prefix}/bucket-{bucket}"),
-                objects,
-            )
+            let prefix = format!("{prefix}/bucket-{bucket}");
+            self.write_bucket(bucket, &draft, &shares, &prefix, objects)
         };
         let notes = (0..self.buckets).map(write).collect::<Result<Vec<_>, _>>()?;
-        self.volume(&draft, &Vec::from_iter(notes.iter().map(Vec::as_slice)), objects)
+        self.extend(
+            tip,
+            &draft,
+            &Vec::from_iter(notes.iter().map(Vec::as_slice)),
+            names_note,
+            objects,
+        )
     }
 
     fn label(&self, fingerprint: Hash, step: FinishStep, bucket: usize) -> Vec<u8> {
@@ -230,7 +263,7 @@ impl Finish {
 impl FinishStep {
     pub fn name(self) -> &'static str {
         match self {
-            FinishStep::NameFamilies => "name families",
+            FinishStep::RenameFamilies => "rename families",
             FinishStep::SortEntries(_) => "sort entries",
             FinishStep::WriteBucket(_) => "write bucket",
             FinishStep::Publish => "publish",

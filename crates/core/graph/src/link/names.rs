@@ -1,4 +1,4 @@
-//! The forward scan: what each live location holds at each cut, as a name in the graph.
+//! What each live location holds at each cut, as a name in the graph.
 //!
 //! A link that begins after some of its run's inputs cannot know where those lie. So there, every location
 //! is taken to hold the first input byte. That is no query's source, but it marks all that
@@ -15,13 +15,13 @@ use self::page::{Scratch, prefetch_page};
 use super::{
     basis::Basis,
     pieces::{Name, Piece},
-    shards::{Label, PAGE, Stretch, pages_of, put_pieces, take_pieces, take_stretches},
+    shards::{PAGE, PieceEncoder, Stretch, pages_of, shard_of, take_pieces},
     threads::on_threads,
     transfer::pieces_within,
 };
 use crate::{
     Error,
-    coding::{Hash, deserialize, put_section, serialize, take_section, take_varint},
+    coding::{Hash, deserialize, put_section, serialize, take_section},
     error::ensure,
 };
 
@@ -35,7 +35,7 @@ const REGION: u32 = REGION_PAGES as u32 * PAGE;
 ///
 /// Copied strings are most of what guests keep, so a page is a list of pieces and not an array.
 #[derive(Clone, Default)]
-pub struct Names {
+pub(super) struct Names {
     at: InstructionCount,
     /// Of the pruned epochs that it has crossed.
     digest: Hash,
@@ -54,28 +54,31 @@ pub(super) struct Region {
 }
 
 impl Names {
-    /// Moves from the start of the epoch to its end, given the shard's share of what
-    /// [`super::name_exits`] made. Returns the names of the epoch's entries in the shard.
-    pub fn cross(&mut self, mut exits: &[u8]) -> Result<Vec<u8>, Error> {
-        let (label, basis) = (Label::take(&mut exits)?, Basis::take(&mut exits)?);
-        self.advance(label.span, basis, take_varint(&mut exits)? > 0)?;
-        let (mut stretches, mut entries) = (Vec::new(), label.encode());
-        basis.put(&mut entries);
-        take_stretches(&mut exits, &mut stretches)?;
-        put_pieces(&mut entries, self.look_up(&stretches, 1));
-        take_stretches(&mut exits, &mut stretches)?;
-        self.replace(&stretches, &take_pieces(&mut exits)?, 1, |exits| exits);
-        Ok(entries)
+    pub(super) fn pack(&self) -> Vec<u8> {
+        self.pack_shards(1).swap_remove(0)
     }
 
-    pub fn pack(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        put_section(&mut bytes, &serialize(&(self.at, self.digest, self.known_regions())));
-        put_pieces(&mut bytes, self.regions().flat_map(Region::pieces));
-        bytes
+    /// Each has only the pages of its shard.
+    pub(super) fn pack_shards(&self, shards: usize) -> Vec<Vec<u8>> {
+        let mut encoders = Vec::from_iter((0..shards).map(|_| PieceEncoder::new()));
+        self.pieces().for_each(|piece| encoders[shard_of(piece.start, shards)].push(piece));
+        let header = serialize(&(self.at, self.digest, self.known_regions()));
+        let finish = |pieces: PieceEncoder| {
+            let mut bytes = Vec::new();
+            put_section(&mut bytes, &header);
+            pieces.finish(&mut bytes);
+            bytes
+        };
+        encoders.into_iter().map(finish).collect()
     }
 
-    pub fn unpack(mut bytes: &[u8]) -> Result<Names, Error> {
+    /// The [known regions](Names::known_regions) of packed names.
+    pub(super) fn known_regions_of(mut bytes: &[u8]) -> Result<Option<Vec<u32>>, Error> {
+        let (_, _, known): (InstructionCount, Hash, _) = deserialize(take_section(&mut bytes)?)?;
+        Ok(known)
+    }
+
+    pub(super) fn unpack(mut bytes: &[u8]) -> Result<Names, Error> {
         let (at, digest, known_regions) = deserialize(take_section(&mut bytes)?)?;
         let mut names = Names::empty(at, digest, known_regions)?;
         names.replace(&[], &take_pieces(&mut bytes)?, 1, |pieces| pieces);
@@ -83,7 +86,7 @@ impl Names {
     }
 
     /// For a recording whose run's start may have expired.
-    pub fn beginning_at(start: InstructionCount) -> Names {
+    pub(super) fn beginning_at(start: InstructionCount) -> Names {
         Names { at: start, ..Names::default() }
     }
 
@@ -130,6 +133,18 @@ impl Names {
         self.regions.values().map(Box::as_ref)
     }
 
+    /// In ascending order.
+    pub(super) fn pieces(&self) -> impl Iterator<Item = Piece> {
+        self.regions().flat_map(Region::pieces)
+    }
+
+    /// Gives pieces to those of these regions that it does not know.
+    pub(super) fn add_unknown_regions(&mut self, numbers: impl Iterator<Item = u32>) {
+        for number in numbers.filter(|_| self.has_past) {
+            self.regions.entry(number).or_insert_with(|| Region::unknown(number));
+        }
+    }
+
     pub(super) fn knows_page(&self, number: u32) -> bool {
         !self.has_past || self.regions.contains_key(&(number / REGION_PAGES as u32))
     }
@@ -157,9 +172,7 @@ impl Names {
     /// The pieces of the slots whose locations are `used`. No stretch spans two pages.
     pub(super) fn look_up(&mut self, used: &[Stretch], threads: usize) -> Vec<Piece> {
         if self.has_past {
-            for number in pages_of(used).map(|page| page[0].start / REGION) {
-                self.regions.entry(number).or_insert_with(|| Region::unknown(number));
-            }
+            self.add_unknown_regions(pages_of(used).map(|page| page[0].start / REGION));
         }
         let parts = used.chunks(used.len().div_ceil(threads).max(1)).enumerate();
         let look_up_part = |(index, part): (usize, &[Stretch])| {

@@ -7,21 +7,16 @@ use contrail_summary::{BLOCK, Port, Ports, Reach, Summary, empty_with_room, pref
 
 use super::{
     Layout, basis,
-    live::{Marks, Naming},
     pieces::{Name, Piece},
     pruned::{
         EXPORTED, Header, LASTS, Pruned, SHARED, SLOTS, UNIONS, USED, encode_events, numbers,
     },
-    shards::{
-        Stretch, StretchEncoder, append, by_page, pages_of, put_pieces, put_stretches, shard_of,
-        take_stretches, unite,
-    },
-    transfer::{Transfer, number_slots, pieces_within},
+    shards::{Stretch, append, by_page},
+    transfer::Transfer,
     vertices::{VertexSorter, Vertices, for_each_port_in, runs_of, vertices_among},
 };
 use crate::{
-    Error,
-    coding::{put_column, put_section, put_varint, serialize},
+    coding::{put_column, serialize},
     events::{self, INPUTS},
     keys::{self, Run, TIERS, normalize},
     records::{Head, SeriesEncoder},
@@ -50,7 +45,7 @@ struct Pruner<'a> {
     runs_per_part: usize,
 }
 
-/// What is kept of an epoch, in local keys. The slots in `parents` and `exits` are still the epoch's.
+/// What is kept of an epoch, in local keys.
 pub(super) struct Kept {
     header: Header,
     /// The locations of the slots.
@@ -65,37 +60,6 @@ pub(super) struct Kept {
 }
 
 impl Layout {
-    /// See [`super::prune`].
-    pub fn prune(
-        &self,
-        summary: &Summary,
-        marks: [&[u8]; 2],
-        link_start: InstructionCount,
-    ) -> Result<[Vec<u8>; 2], Error> {
-        let (mut marks, retired) = (Marks::decode(summary.span, marks)?, &mut Vec::new());
-        // Where the start is unknown, even a location that nothing reads may have a name when it is written.
-        if link_start.0 > 0 {
-            *retired = retire_too(&marks.retired, &marks.read_exits)?;
-            marks.retired = retired.iter().map(Vec::as_slice).collect();
-            marks.retired_from_transfers =
-                unite([&marks.retired_from_transfers, marks.transferred_exits].concat());
-        }
-        let live_exits = &unite([&marks.read_exits, marks.transferred_exits].concat());
-        let names_serve_from = (marks.naming == Naming::EveryExit).then_some(summary.span.end);
-        let mut kept = self.keep(summary, live_exits, names_serve_from);
-        kept.header.shards = marks.retired.len();
-        let used = &number_slots(&kept.used, &mut kept.parents, &mut kept.exits);
-        let transfer = Transfer {
-            used,
-            exits: &pieces_within(&kept.exits, marks.transferred_exits),
-            ..kept.transfer(&marks.retired_from_transfers)
-        };
-        let ([entries, pages], mut exits) = (deal_entries(&kept.used, &marks.retired), vec![]);
-        put_pieces(&mut exits, pieces_within(&kept.exits, &marks.read_exits));
-        let pruned = Pruned { entries: &entries, pages: &pages, exits: &exits, ..kept.pruned() };
-        Ok(encode_with_digest(transfer, pruned))
-    }
-
     /// Keeps what the outputs and the `live_exits` are made from.
     pub(super) fn keep(
         &self,
@@ -128,7 +92,6 @@ impl Layout {
         let numbers = u64::from(first_plain) + flags.len() as u64;
         let header = Header {
             span: summary.span,
-            shards: 0,
             names_serve_from,
             carried: carried.len(),
             first_plain,
@@ -145,17 +108,14 @@ impl Layout {
 }
 
 impl Kept {
-    /// With every entry and every exit.
     pub(super) fn transfer<'a>(&'a self, retired: &'a [Stretch]) -> Transfer<'a> {
         let Kept { header, used, carried, parents, exits, .. } = self;
         Transfer { header: *header, used, retired, carried, parents, exits }
     }
 
-    /// With nothing for shards.
     pub(super) fn pruned(&self) -> Pruned<'_> {
-        let (Kept { header, unions, rows, flags, events, .. }, none) = (self, &[][..]);
-        let header = *header;
-        Pruned { header, entries: none, pages: none, exits: none, unions, rows, flags, events }
+        let Kept { header, unions, rows, flags, events, .. } = self;
+        Pruned { header: *header, unions, rows, flags, events }
     }
 }
 
@@ -368,12 +328,12 @@ impl<'a> Pruner<'a> {
 }
 
 #[inline]
-fn edges_in(run: Run) -> u64 {
+pub(super) fn edges_in(run: Run) -> u64 {
     if run.start < UNIONS { 1 } else { run.len() }
 }
 
 #[inline]
-fn used_again(flags: u8) -> u8 {
+pub(super) fn used_again(flags: u8) -> u8 {
     if flags & USED == 0 { USED } else { SHARED }
 }
 
@@ -381,36 +341,4 @@ fn used_again(flags: u8) -> u8 {
 #[inline]
 fn most_keys_in_name(run: Run) -> u64 {
     if run.start < UNIONS { Name::MOST_KEYS } else { 1 }
-}
-
-/// Adds each shard's part of `more` to its coded stretches.
-fn retire_too(retired: &[&[u8]], more: &[Stretch]) -> Result<Vec<Vec<u8>>, Error> {
-    let add = |(shard, mut coded): (usize, &[u8])| {
-        let (mut stretches, mut bytes) = (Vec::new(), Vec::new());
-        take_stretches(&mut coded, &mut stretches)?;
-        stretches.extend(more.iter().filter(|it| shard_of(it.start, retired.len()) == shard));
-        put_stretches(&mut bytes, &unite(stretches));
-        Ok(bytes)
-    };
-    retired.iter().copied().enumerate().map(add).collect()
-}
-
-/// Codes [`Pruned::entries`] and [`Pruned::pages`].
-fn deal_entries(used: &[Stretch], retired: &[&[u8]]) -> [Vec<u8>; 2] {
-    let (mut encoders, mut pages) = (vec![StretchEncoder::default(); retired.len()], Vec::new());
-    for page in pages_of(used) {
-        let shard = shard_of(page[0].start, retired.len());
-        page.iter().for_each(|stretch| encoders[shard].push(stretch.range()));
-        put_varint(&mut pages, shard as u64);
-        put_varint(&mut pages, page.iter().map(|stretch| stretch.range().len() as u64).sum());
-    }
-    let (mut entries, mut column) = (Vec::new(), Vec::new());
-    for (used, retired) in encoders.into_iter().zip(retired) {
-        let mut section = Vec::new();
-        used.finish(&mut section);
-        section.extend_from_slice(retired);
-        put_section(&mut entries, &section);
-    }
-    put_column(&mut column, &pages);
-    [entries, column]
 }

@@ -1,4 +1,4 @@
-//! A pruned epoch, as it passes from [`super::prune`] to the later stages.
+//! A pruned epoch, as it passes from [`Layout::prepare`](super::Layout::prepare) to the later steps.
 //!
 //! It uses *local* keys. Input positions are as in the graph. The locations whose starting contents
 //! the epoch uses are numbered from 0 as its *slots*, and take the place of the tier of lists.
@@ -30,8 +30,6 @@ pub(super) const EXPORTED: u8 = 8;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Header {
     pub(super) span: Span,
-    /// A stream has none: its transfer has every entry and every exit.
-    pub(super) shards: usize,
     /// That of its [`Segment`](crate::Segment).
     pub(super) names_serve_from: Option<InstructionCount>,
     /// How many unions are carried.
@@ -53,13 +51,6 @@ pub(super) type EventBlocks = [Vec<(Outline, [Vec<u8>; 3])>; 2];
 
 pub(super) struct Pruned<'a> {
     pub(super) header: Header,
-    /// A section for each shard: the locations of its slots, and those that nothing later reads.
-    pub(super) entries: &'a [u8],
-    /// A column with, for each page that has slots, its shard and how many it has.
-    pub(super) pages: &'a [u8],
-    /// The exits that later epochs read from the shards, as pieces. Their slots are the transfer's,
-    /// and none holds several at once.
-    pub(super) exits: &'a [u8],
     /// These two are series of records.
     pub(super) unions: &'a [u8],
     pub(super) rows: &'a [u8],
@@ -74,18 +65,14 @@ impl<'a> Pruned<'a> {
         join_sections(&[&[&serialize(&self.header)[..]][..], &self.body()].concat())
     }
 
-    pub(super) fn body(&self) -> [&'a [u8]; 7] {
-        let Pruned { entries, pages, exits, unions, rows, flags, events, .. } = *self;
-        [entries, pages, exits, unions, rows, flags, events]
+    pub(super) fn body(&self) -> [&'a [u8]; 4] {
+        [self.unions, self.rows, self.flags, self.events]
     }
 
     pub(super) fn decode(mut bytes: &'a [u8]) -> Result<Pruned<'a>, Error> {
         let bytes = &mut bytes;
         Ok(Pruned {
             header: deserialize(take_section(bytes)?)?,
-            entries: take_section(bytes)?,
-            pages: take_section(bytes)?,
-            exits: take_section(bytes)?,
             unions: take_section(bytes)?,
             rows: take_section(bytes)?,
             flags: take_section(bytes)?,

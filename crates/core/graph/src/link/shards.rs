@@ -3,17 +3,12 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use contrail_machine::Span;
 use contrail_summary::gallop;
 
 use super::pieces::Piece;
 use crate::{
     Error,
-    coding::{
-        deserialize, put_column, put_section, put_varint, serialize, take_column, take_section,
-        take_varint,
-    },
-    error::ensure,
+    coding::{put_column, put_section, put_varint, take_column, take_section, take_varint},
     keys::TIERS,
     records::{Records, SeriesEncoder},
 };
@@ -159,12 +154,6 @@ pub(super) fn append(stretches: &mut Vec<Stretch>, Range { start, end }: Range<u
     }
 }
 
-/// Gives each part of `places` to the encoder of its shard.
-#[inline]
-pub(super) fn deal(places: Range<u32>, encoders: &mut [StretchEncoder]) {
-    by_page(places).for_each(|part| encoders[shard_of(part.start, encoders.len())].push(part));
-}
-
 /// Puts the stretches of all shards in one ascending list.
 pub(super) fn merge(shards: &[Vec<Stretch>]) -> Vec<Stretch> {
     let mut pages = Vec::from_iter(shards.iter().flat_map(|stretches| pages_of(stretches)));
@@ -202,35 +191,4 @@ pub(super) fn without(all: &[Stretch], mut gone: &[Stretch]) -> Vec<Stretch> {
 #[inline]
 pub(super) fn pages_of(stretches: &[Stretch]) -> impl Iterator<Item = &[Stretch]> {
     stretches.chunk_by(|left, right| left.start / PAGE == right.start / PAGE)
-}
-
-/// Which epoch and which shard some bytes are about. All that travels to or from a shard starts so.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Label {
-    pub(super) span: Span,
-    pub(super) shard: usize,
-    pub(super) of: usize,
-}
-
-impl Label {
-    pub(super) fn encode(self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        put_section(&mut bytes, &serialize(&(self.span, self.shard, self.of)));
-        bytes
-    }
-
-    pub(super) fn take(bytes: &mut &[u8]) -> Result<Label, Error> {
-        let (span, shard, of) = deserialize(take_section(bytes)?)?;
-        Ok(Label { span, shard, of })
-    }
-
-    /// What each shard has said of the epoch, without the labels.
-    pub(super) fn strip_all<'a>(span: Span, shards: &[&'a [u8]]) -> Result<Vec<&'a [u8]>, Error> {
-        ensure(!shards.is_empty(), "there are no shards")?;
-        let strip = |(shard, mut bytes): (usize, &'a [u8])| {
-            let fits = Label::take(&mut bytes)? == Label { span, shard, of: shards.len() };
-            ensure(fits, "the epochs or the shards are mixed up").map(|()| bytes)
-        };
-        shards.iter().copied().enumerate().map(strip).collect()
-    }
 }

@@ -33,16 +33,18 @@ impl SkeletonWriter {
         }
     }
 
+    /// Also returns the series, whether or not that is stored.
     pub(super) fn finish(
         self,
         streams: &[Stream; 4],
         folder: &mut FolderWriter<'_>,
-    ) -> Result<Skeleton, Error> {
+    ) -> Result<(Skeleton, Vec<u8>), Error> {
         let (series, unions) = (self.series.finish(), &streams[Kind::Lasting as usize]);
-        match series.len() {
-            0 => Ok(Skeleton::Empty),
-            len if len > MOST_BYTES || 3 * len as u64 > 2 * unions.bytes => Ok(Skeleton::Omitted),
-            _ => folder.add(&series).map(Skeleton::Stored),
-        }
+        let skeleton = match series.len() {
+            0 => Skeleton::Empty,
+            len if len > MOST_BYTES || 3 * len as u64 > 2 * unions.bytes => Skeleton::Omitted,
+            _ => Skeleton::Stored(folder.add(&series)?),
+        };
+        Ok((skeleton, series))
     }
 }

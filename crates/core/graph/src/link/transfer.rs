@@ -1,11 +1,9 @@
-//! The forward chain: what an epoch makes from earlier epochs' values alone.
+//! An epoch's *transfer*: how it changes the names of the locations.
 //!
 //! A value that an input of its own epoch reaches is not clean, and gets a key of its own, so its name
-//! depends on no other epoch. The rest of what an epoch leaves is its *transfer*: copies of entries,
-//! and *carried* unions, which may turn out clean or a copy. These move names from one shard to
-//! another, so they are evaluated in order. The chain holds only the names that later transfers read.
-
-use std::{borrow::Cow, ops::Range};
+//! depends on no other epoch. The rest of what an epoch leaves are copies of entries, and *carried* unions,
+//! which may turn out clean or a copy. A follower evaluates these in order, and a [wave](super::Wave) gives
+//! them placeholders.
 
 use bytemuck::cast_slice;
 use contrail_summary::{gallop, prefetch};
@@ -14,67 +12,61 @@ use super::{
     Names,
     basis::Basis,
     pieces::{Name, Piece, Slots},
-    pruned::{Header, Pruned, SLOTS, UNIONS, join_sections, numbers},
-    shards::{Label, PAGE, PieceEncoder, Stretch, by_page, shard_of, take_pieces},
+    pruned::{Header, SLOTS, UNIONS, join_sections, numbers},
+    shards::{PAGE, Stretch, by_page},
 };
 use crate::{
     Error,
-    coding::{deserialize, put_varint, serialize, take_array, take_section, take_varint},
+    coding::{deserialize, serialize, take_array, take_section},
     error::ensure,
     events::INPUTS,
-    keys::{LASTING, LISTS, Run, TIER_SHIFT, normalize},
+    keys::{LASTING, LISTS, Run, TIER_SHIFT},
 };
 
 const NAMES_AHEAD: usize = 128;
 
-/// An epoch's transfer. It has slots of its own, which number only the entries that it reads.
 pub(super) struct Transfer<'a> {
     pub(super) header: Header,
-    /// The locations of its slots.
+    /// The locations of the epoch's slots.
     pub(super) used: &'a [Stretch],
-    /// The entries that no later transfer reads.
+    /// The locations whose names end, which is all that the epoch writes unless its wave is closed.
     pub(super) retired: &'a [Stretch],
     /// For each carried union, where its parents are in `parents`.
     pub(super) carried: &'a [Stretch],
     pub(super) parents: &'a [Name],
-    /// The exits that later transfers read, whatever made them.
     pub(super) exits: &'a [Piece],
 }
 
-/// What the chain tells the later stages about an epoch.
+/// What an epoch's local keys stand for.
 #[derive(Clone, Debug)]
-pub(super) struct Evaluated<'a> {
+pub(super) struct Evaluated {
     pub(super) basis: Basis,
     /// The number of the segment's first union.
     pub(super) first_node: u64,
-    /// What the transfer's slots hold.
-    pub(super) slots: Cow<'a, [Piece]>,
+    /// What the slots hold.
+    pub(super) slots: Vec<Piece>,
     /// The name of each carried union: its own key, if it has to be stored.
-    pub(super) carried: Cow<'a, [Name]>,
+    pub(super) carried: Vec<Name>,
 }
 
-/// What the chain holds at one cut. The default is the start of the run.
+/// The names at one cut. The default is the start of the run.
 #[derive(Clone, Debug, Default)]
-pub struct Transfers {
+pub(super) struct Transfers {
     pub(super) next_node: u64,
     pub(super) names: Names,
 }
 
 impl Transfers {
-    pub fn beginning_at(start: contrail_machine::InstructionCount) -> Transfers {
+    pub(super) fn beginning_at(start: contrail_machine::InstructionCount) -> Transfers {
         Transfers { next_node: 0, names: Names::beginning_at(start) }
     }
 
-    /// Moves from the start of the epoch to its end, given the transfer that [`super::prune`] made.
-    pub fn cross(&mut self, transfer: &[u8]) -> Result<Vec<u8>, Error> {
-        Ok(self.evaluate(&Transfer::decode(transfer)?, 1)?.encode())
-    }
-
+    /// Moves from the start of the epoch to its end.
     pub(super) fn evaluate(
         &mut self,
         transfer: &Transfer<'_>,
         threads: usize,
-    ) -> Result<Evaluated<'static>, Error> {
+    ) -> Result<Evaluated, Error> {
         let (header, first_node) = (&transfer.header, self.next_node);
         let basis = Basis::new(self.names.digest(), header.digest);
         ensure(first_node + header.numbers < LISTS, "the graph has too many nodes")?;
@@ -82,87 +74,12 @@ impl Transfers {
         self.next_node += header.numbers;
         let pieces = self.names.look_up(transfer.used, threads);
         let slots = Slots::new(&pieces);
-        let carried = transfer.name_carried(&slots, first_node).into();
-        let evaluated = Evaluated { basis, first_node, slots: Cow::default(), carried };
+        let carried = transfer.name_carried(&slots, first_node);
+        let evaluated = Evaluated { basis, first_node, slots: Vec::new(), carried };
         let resolve = |exits: Vec<Piece>| resolve(&exits, header, &evaluated, &slots);
         self.names.replace(transfer.retired, transfer.exits, threads, resolve);
-        Ok(Evaluated { slots: pieces.into(), ..evaluated })
+        Ok(Evaluated { slots: pieces, ..evaluated })
     }
-
-    pub fn pack(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        put_varint(&mut bytes, self.next_node);
-        bytes.extend(self.names.pack());
-        bytes
-    }
-
-    pub fn unpack(mut bytes: &[u8]) -> Result<Transfers, Error> {
-        Ok(Transfers { next_node: take_varint(&mut bytes)?, names: Names::unpack(bytes)? })
-    }
-}
-
-/// Tells each shard which of its locations the epoch reads, and what the epoch leaves in them.
-pub fn name_exits(pruned: &[u8], evaluated: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
-    let Pruned { header, mut entries, mut exits, .. } = Pruned::decode(pruned)?;
-    let (evaluated, of) = (Evaluated::decode(evaluated)?, header.shards);
-    evaluated.ensure_is_of(&header)?;
-    let mut encoders = Vec::from_iter((0..of).map(|_| PieceEncoder::new()));
-    let slots = Slots::new(&evaluated.slots);
-    for exit in resolve(&take_pieces(&mut exits)?, &header, &evaluated, &slots) {
-        encoders[shard_of(exit.start, of)].push(exit);
-    }
-    let share = |(shard, exits): (usize, PieceEncoder)| {
-        let mut bytes = Label { span: header.span, shard, of }.encode();
-        evaluated.basis.put(&mut bytes);
-        put_varint(&mut bytes, header.positions[INPUTS]);
-        bytes.extend_from_slice(take_section(&mut entries)?);
-        exits.finish(&mut bytes);
-        Ok(bytes)
-    };
-    encoders.into_iter().enumerate().map(share).collect()
-}
-
-/// Changes the epoch's slots in `parents` and `exits` to the transfer's, and returns the locations
-/// of those. `used` has the locations of the epoch's slots.
-pub(super) fn number_slots(
-    used: &[Stretch],
-    parents: &mut [Name],
-    exits: &mut [Piece],
-) -> Vec<Stretch> {
-    let is_slot = |name: Name| (SLOTS..UNIONS).contains(&name.key());
-    let copies = exits.iter().filter(|exit| is_slot(exit.name)).map(|exit| exit.keys());
-    let united = parents.iter().filter(|name| is_slot(**name)).map(|name| name.run());
-    let mut read = Vec::from_iter(copies.chain(united));
-    normalize(&mut read);
-
-    let (mut locations, mut skipped) = (Vec::new(), Vec::with_capacity(read.len()));
-    let (mut used, mut first_slot, mut next_key) = (used, 0, SLOTS);
-    for run in &read {
-        skipped.push(run.start - next_key);
-        next_key += run.len();
-        let Range { mut start, end } = numbers(*run);
-        while start < end {
-            let (places, next_slot) = (used[0].range(), first_slot + used[0].range().len() as u32);
-            if start < next_slot {
-                let [from, to] =
-                    [start, end.min(next_slot)].map(|slot| places.start + (slot - first_slot));
-                locations.extend(by_page(from..to).map(Stretch::of));
-                start = end.min(next_slot);
-            } else {
-                (used, first_slot) = (&used[1..], next_slot);
-            }
-        }
-    }
-    let renumber = |name: Name| match is_slot(name) {
-        true => {
-            let index = read.partition_point(|run| run.end <= name.key());
-            Name::of(Run::at(name.key() - skipped[index], name.len()))
-        }
-        false => name,
-    };
-    parents.iter_mut().for_each(|name| *name = renumber(*name));
-    exits.iter_mut().for_each(|exit| exit.name = renumber(exit.name));
-    locations
 }
 
 /// The parts of ascending pieces that lie in ascending stretches.
@@ -178,7 +95,7 @@ pub(super) fn pieces_within(mut pieces: &[Piece], stretches: &[Stretch]) -> Vec<
 
 /// One name for the union of a carried union's parents, if there is such a name.
 #[inline]
-fn common_name(parents: &[Name], slots: &Slots<'_>, carried: &[Name]) -> Option<Name> {
+pub(super) fn common_name(parents: &[Name], slots: &Slots<'_>, carried: &[Name]) -> Option<Name> {
     let mut so_far: Option<Run> = None;
     let mut add = |run: Run| {
         let hull = so_far.map_or(run, |so_far| so_far.hull(run));
@@ -187,7 +104,7 @@ fn common_name(parents: &[Name], slots: &Slots<'_>, carried: &[Name]) -> Option<
         Name::for_short(hull).filter(|_| !has_gap).map(drop)
     };
     for parent in parents {
-        let Range { start, end } = numbers(parent.run());
+        let std::ops::Range { start, end } = numbers(parent.run());
         if parent.key() < UNIONS {
             slots.within(start..end).try_for_each(|piece| add(piece.keys()))?;
         } else {
@@ -213,7 +130,7 @@ fn prefetch_names(names: impl Iterator<Item = Name> + Clone, slots: &Slots<'_>, 
 pub(super) fn resolve(
     exits: &[Piece],
     header: &Header,
-    evaluated: &Evaluated<'_>,
+    evaluated: &Evaluated,
     slots: &Slots<'_>,
 ) -> Vec<Piece> {
     let (first_node, carried) = (evaluated.first_node, &evaluated.carried[..]);
@@ -301,18 +218,7 @@ impl<'a> Transfer<'a> {
     }
 }
 
-impl<'a> Evaluated<'a> {
-    fn encode(&self) -> Vec<u8> {
-        let header = serialize(&(self.basis, self.first_node));
-        join_sections(&[&header, cast_slice(&self.slots), cast_slice(&self.carried)])
-    }
-
-    pub(super) fn decode(mut bytes: &'a [u8]) -> Result<Evaluated<'a>, Error> {
-        let (basis, first_node): (Basis, u64) = deserialize(take_section(&mut bytes)?)?;
-        let (slots, carried) = (take_array(&mut bytes)?.into(), take_array(&mut bytes)?.into());
-        Ok(Evaluated { basis, first_node, slots, carried })
-    }
-
+impl Evaluated {
     pub(super) fn ensure_is_of(&self, epoch: &Header) -> Result<(), Error> {
         let fits = self.basis == Basis::new(self.basis.before, epoch.digest)
             && self.carried.len() == epoch.carried;

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range};
 use contrail_summary::empty_with_room;
 
 use super::{
-    IfShort, Reader,
+    Reader,
     grouped::Grouped,
     node_map::{Absent, NodeMap},
     store::{Place, Table},
@@ -31,9 +31,6 @@ const LEAST_READ_AHEAD: u64 = 32;
 const MOST_READ_AHEAD: u64 = 1024;
 /// When a sweep needs tables, it reads those of this many earlier segments too.
 const TABLES_AHEAD: usize = 128;
-
-/// A sweep that may ask for memory does so at this part of its budget.
-const EARLY_DIVISOR: usize = 8;
 
 /// The user of a node whose own value is wanted.
 const ROOT: Owner = u32::MAX;
@@ -170,9 +167,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
                 self.pending.remove(&(stream, block));
                 self.reader.store.decode_first(&[place], &mut records)?;
                 self.visit(&records);
-                if self.reader.if_short == IfShort::Ask && self.is_outgrowing_a_lookup() {
-                    return Err(Error::WantsMemory);
-                } else if self.bytes() > self.reader.sets_bytes {
+                if self.bytes() > self.reader.sets_bytes {
                     return Ok(None);
                 } else if self.inputs.bytes() > self.reader.batch_bytes {
                     self.identify_inputs()?;
@@ -192,12 +187,6 @@ impl<'r, 'a> Sweep<'r, 'a> {
         (self.links.len() + self.constants.len()) * BYTES_PER_LINK
             + self.loose_count * size_of::<u64>()
             + self.states.bytes()
-    }
-
-    /// All that is done before asking for more memory is done again, so a sweep asks early.
-    fn is_outgrowing_a_lookup(&self) -> bool {
-        let bytes = self.bytes() + self.inputs.bytes() + self.reader.values.bytes();
-        bytes > self.reader.sets_bytes / EARLY_DIVISOR
     }
 
     fn sort_by_block(&mut self, stream: usize) -> Result<(), Error> {

@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 use super::{
     Reader,
     marks::Marks,
-    selection::BYTES_PER_BATCH_RUN,
     sets::{Set, Sets},
     store::{Place, Table},
 };
@@ -55,13 +54,13 @@ impl Reader<'_> {
 
         let (mut sets, mut live) = (Sets::new(), FxHashMap::<u64, Set>::default());
         let (mut ids, mut operands, mut collect_at) = (Vec::new(), Vec::new(), self.sets_bytes);
-        let (mut batch, batch_runs) = (Records::default(), self.batch_bytes / BYTES_PER_BATCH_RUN);
+        let mut batch = Records::default();
         for index in 0..needed.len() {
             self.store.decode_first(&needed[index..], &mut records)?;
             let marked = records.iter().filter(|(head, _)| marks.contains(head.start));
             marked.for_each(|(head, runs)| batch.push(head, runs));
             // One at a time, the inputs would fetch their events again and again once those did not fit.
-            let is_full = batch.runs.len() > batch_runs.min(self.sources.batch_runs_max());
+            let is_full = batch.runs.len() > self.sources.batch_runs_max(self.batch_bytes);
             if !is_full && index + 1 < needed.len() {
                 continue;
             }

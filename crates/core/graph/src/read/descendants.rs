@@ -4,6 +4,8 @@
 //! The index says which blocks to scan, one level of descendants at a time. Each level takes round
 //! trips, so a deep search gives up on the index and scans in order: the skeletons of all later
 //! segments for lasting unions, and the rest of each segment that it is in for transient ones.
+//!
+//! A growing run's newest segments may have no index yet. Either way, all their blocks are scanned last.
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
@@ -84,26 +86,50 @@ impl Rows<'_, '_> {
         let is_only_part = positions.includes(self.reader.sinks.hull());
         let sources: Rc<[Run]> = self.reader.list_sources(own.end)?.into();
         self.reader.source_positions = Some(sources.clone());
-        if self.add_users(&sources)? {
-            return Ok(true);
+        let unindexed = self.unindexed_blocks(&own, floor);
+        let is_index_followed = self.add_users(&sources)?;
+        if is_index_followed {
+            let Some(&(_, first, _)) = unindexed.iter().min_by_key(|block| block.1) else {
+                return Ok(true);
+            };
+            self.write_batch()?;
+            let first = &self.reader.store.manifest.segments[first];
+            self.positions.start = positions.start.max(first.positions(OUTPUTS).start);
         }
         let allowed = self.reader.store.decoded_bytes + LEAST_SEARCH_BYTES + cost + 2 * history;
-        let most_decoded = if is_only_part { u64::MAX } else { allowed };
+        let most_decoded = if is_only_part || is_index_followed { u64::MAX } else { allowed };
         let mut search = Search {
             rows: self,
             sources,
             own,
-            blocks: BTreeSet::new(),
+            blocks: unindexed,
             most_decoded,
             index_bytes_left: Some(cost / SCAN_COST_DIVISOR),
             lasting: None,
         };
+        if !is_index_followed {
+            search.look_up(&search.sources.clone())?;
+        }
         if search.run()? {
             return Ok(true);
         }
         self.reader.forget_nodes();
         self.reader.source_positions = None;
         Ok(false)
+    }
+
+    /// Those on which the rows of the `own` segments may depend. Nodes below `floor` hold no source.
+    fn unindexed_blocks(&self, own: &Range<usize>, floor: u64) -> BTreeSet<Block> {
+        let (manifest, mut blocks) = (self.reader.store.manifest, BTreeSet::new());
+        for at in manifest.indexed_segments()..own.end {
+            let segment = &manifest.segments[at];
+            for kind in Kind::ALL.into_iter().filter(|&kind| matters(kind, at, segment, own)) {
+                let has_sources = kind == Kind::Rows || segment.nodes.end > floor;
+                let count = if has_sources { segment.stream(kind).blocks as usize } else { 0 };
+                blocks.extend((0..count).map(|index| (kind, at, index)));
+            }
+        }
+        blocks
     }
 }
 
@@ -153,9 +179,8 @@ impl Reader<'_> {
 }
 
 impl Search<'_, '_, '_> {
-    /// Returns false if it gave up.
+    /// Goes on from `self.blocks`. Returns false if it gave up.
     fn run(&mut self) -> Result<bool, Error> {
-        self.look_up(&self.sources.clone())?;
         // Lists refer only to inputs, so the index has found them all.
         let lists = Vec::from_iter(self.take_blocks(Kind::Lists).into_iter().map(Step::Block));
         if !self.evaluate(&lists, Some(Kind::Lists))? || !self.find_unions(Kind::Lasting)? {
@@ -192,7 +217,8 @@ impl Search<'_, '_, '_> {
     fn find_unions(&mut self, kind: Kind) -> Result<bool, Error> {
         let (mut reached, decoded_before) =
             (NodeValues::default(), self.rows.reader.store.decoded_bytes);
-        let mut found = Vec::from_iter(self.blocks.iter().copied().take_while(|it| it.0 == kind));
+        let unindexed = (kind, self.rows.reader.store.manifest.indexed_segments(), 0);
+        let mut found = Vec::from_iter(self.blocks.range(..unindexed).copied());
         for level in 0.. {
             if found.is_empty() {
                 break;
@@ -348,8 +374,7 @@ impl Search<'_, '_, '_> {
         let numbers =
             |it: &Segment| if kind == Kind::Rows { it.positions(OUTPUTS) } else { it.nodes };
         let at = Run::at(number_of(target), 1).among(segments, numbers).next()?;
-        let lasts = kind == Kind::Lasting || kind == Kind::Lists && segments[at].lists_last;
-        (lasts || self.own.contains(&at)).then_some((kind, at))
+        matters(kind, at, &segments[at], &self.own).then_some((kind, at))
     }
 
     /// The blocks that have some nodes and outputs, which ascend.
@@ -496,6 +521,11 @@ impl Reader<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether the rows of the `own` segments can depend on a stream of the segment at `at`, which is no later.
+fn matters(kind: Kind, at: usize, segment: &Segment, own: &Range<usize>) -> bool {
+    kind == Kind::Lasting || kind == Kind::Lists && segment.lists_last || own.contains(&at)
 }
 
 fn skeleton_for(kind: Kind, segment: &Segment) -> Skeleton {

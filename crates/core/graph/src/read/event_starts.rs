@@ -1,7 +1,9 @@
 //! From positions to event numbers, in about two bytes an event.
 //!
 //! A wide query at the event grain looks up positions all over the run, so this is held for every
-//! input, and a look-up should touch one line of memory.
+//! input, and look-ups are made many at a time, so that their waits for memory overlap.
+
+use contrail_summary::prefetch;
 
 use crate::{events::Outline, keys::Run};
 
@@ -49,6 +51,20 @@ impl EventStarts {
 
     pub(super) fn bytes(&self) -> usize {
         size_of_val(&self.before[..]) + size_of_val(&self.starts[..])
+    }
+
+    /// A look-up waits for memory twice. This starts the first wait.
+    #[inline]
+    pub(super) fn prefetch_stretch(&self, position: u64) {
+        prefetch(&self.before, ((position - self.first_position) >> self.shift) as usize);
+    }
+
+    /// This starts the second, and is best called once the first is over.
+    #[inline]
+    pub(super) fn prefetch_starts(&self, position: u64) {
+        let first = self.before[((position - self.first_position) >> self.shift) as usize] as usize;
+        prefetch(&self.starts, first);
+        prefetch(&self.starts, first + WINDOW - 1);
     }
 
     #[inline]

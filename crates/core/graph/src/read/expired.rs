@@ -1,7 +1,7 @@
 //! Whether some outputs draw on an input that has expired.
 //!
 //! A graph that began before that input still refers to it, or to a node of a volume that is gone. One that
-//! began later refers to the run's first input instead, wherever [it cannot tell](crate::link::Names).
+//! began later refers to the run's first input instead, wherever it cannot tell (`link/names.rs`).
 
 use std::{collections::BTreeSet, ops::Range};
 

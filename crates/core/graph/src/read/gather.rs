@@ -276,14 +276,11 @@ impl Gathering<'_, '_> {
         let waiting = size_of::<u64>() * (self.unsure.len() + self.plain.len());
         let held = 2 * size_of_val(&self.found.runs[..]) + self.states.bytes() + waiting;
         let room = (self.reader.sets_bytes + self.reader.batch_bytes) as u64;
-        if effort.would_be_spent(&self.reader.store, stored_bytes) {
-            Ok(false)
-        } else if held as u64 + MEMORY_PER_STORED_BYTE * stored_bytes <= room {
-            Ok(true)
-        } else if self.reader.if_short == IfShort::Ask {
-            Err(Error::WantsMemory)
-        } else {
-            Ok(false)
+        let needed = held as u64 + MEMORY_PER_STORED_BYTE * stored_bytes;
+        match self.reader.if_short {
+            _ if effort.would_be_spent(&self.reader.store, stored_bytes) => Ok(false),
+            IfShort::AskBeyond(most) if needed > room.min(most as u64) => Err(Error::WantsMemory),
+            _ => Ok(needed <= room),
         }
     }
 }

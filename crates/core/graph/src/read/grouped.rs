@@ -27,6 +27,11 @@ impl<T: Copy + Default> Grouped<T> {
         &self.items[self.starts[group as usize] as usize..self.starts[group as usize + 1] as usize]
     }
 
+    pub(super) fn of_mut(&mut self, group: u32) -> &mut [T] {
+        let [start, end] = [group, group + 1].map(|group| self.starts[group as usize] as usize);
+        &mut self.items[start..end]
+    }
+
     pub(super) fn into_items(self) -> Vec<T> {
         self.items
     }

@@ -14,7 +14,7 @@ use crate::{
     Error, Manifest, Objects, checks,
     error::ensure,
     events::INPUTS,
-    keys::{LISTS, LOCATIONS, NO_NAME, READ_BY_TRANSFERS, Run, append, normalize, subtract},
+    keys::{LISTS, LOCATIONS, NO_NAME, Run, append, normalize, subtract},
     records::Records,
 };
 
@@ -89,13 +89,8 @@ impl Reader<'_> {
             let (mut series, mut reached) = (&bytes[..], 0);
             while reached < last.end && records.decode_next(&mut series)? {
                 checks::changes(&records)?;
-                // Only the first list is complete.
                 let list = records.heads[0].start / LOCATIONS * LOCATIONS;
-                let is_next = list != READ_BY_TRANSFERS && list + reached <= records.hull().start;
-                if !is_next {
-                    ensure(list == READ_BY_TRANSFERS, "the changes are out of order")?;
-                    break;
-                }
+                ensure(list + reached <= records.hull().start, "the changes are out of order")?;
                 let own =
                     Run { start: records.hull().start - list, end: records.hull().end - list };
                 reached = own.end;

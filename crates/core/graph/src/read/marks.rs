@@ -8,7 +8,7 @@ const PAGE_KEYS: u64 = PAGE_WORDS as u64 * 64;
 type Page = [u64; PAGE_WORDS];
 
 #[derive(Default)]
-pub(super) struct Marks {
+pub(crate) struct Marks {
     /// Only numbers from here on can be marked.
     floor: u64,
     tiers: [Vec<Option<Box<Page>>>; TIERS],
@@ -16,17 +16,17 @@ pub(super) struct Marks {
 }
 
 impl Marks {
-    pub(super) fn from(floor: u64) -> Marks {
+    pub(crate) fn from(floor: u64) -> Marks {
         Marks { floor, ..Marks::default() }
     }
 
     #[inline]
-    pub(super) fn contains(&self, key: u64) -> bool {
+    pub(crate) fn contains(&self, key: u64) -> bool {
         let Some(index) = number_of(key).checked_sub(self.floor) else { return false };
         self.word(key, index) >> (index % 64) & 1 == 1
     }
 
-    pub(super) fn any_within(&self, keys: Run) -> bool {
+    pub(crate) fn any_within(&self, keys: Run) -> bool {
         let Run { mut start, end } = self.indexes(keys);
         let end = end.min(self.tiers[(keys.start >> TIER_SHIFT) as usize].len() as u64 * PAGE_KEYS);
         while start < end {
@@ -44,7 +44,7 @@ impl Marks {
 
     /// Returns whether it is new. Its number must not be below the floor.
     #[inline]
-    pub(super) fn insert(&mut self, key: u64) -> bool {
+    pub(crate) fn insert(&mut self, key: u64) -> bool {
         let index = number_of(key) - self.floor;
         let (word, bit) = (self.word_mut(key, index), 1 << (index % 64));
         std::mem::replace(word, *word | bit) & bit == 0
@@ -52,7 +52,7 @@ impl Marks {
 
     /// The keys are of one tier. Those below the floor are left out.
     #[inline]
-    pub(super) fn insert_all(&mut self, keys: Run) {
+    pub(crate) fn insert_all(&mut self, keys: Run) {
         let Run { mut start, end } = self.indexes(keys);
         while start < end {
             let count = (end - start).min(64 - start % 64);
@@ -62,13 +62,13 @@ impl Marks {
     }
 
     /// Frees the pages of the key's tier that lie wholly below it.
-    pub(super) fn forget_below(&mut self, key: u64) {
+    pub(crate) fn forget_below(&mut self, key: u64) {
         let pages = &mut self.tiers[(key >> TIER_SHIFT) as usize];
         let count = (number_of(key).saturating_sub(self.floor) / PAGE_KEYS) as usize;
         self.pages -= pages.iter_mut().take(count).filter_map(Option::take).count();
     }
 
-    pub(super) fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         self.pages * size_of::<Page>()
     }
 

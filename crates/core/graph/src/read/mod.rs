@@ -6,13 +6,16 @@
 mod ancestors;
 mod dense;
 mod descendants;
+mod ends;
 mod event_starts;
 mod expired;
 mod gather;
 mod grouped;
 mod held;
-mod marks;
+mod join;
+pub(crate) mod marks;
 mod node_map;
+mod pieces;
 mod plan;
 pub(crate) mod probe;
 mod route;
@@ -30,7 +33,8 @@ use contrail_machine::Span;
 use contrail_query::{Grain, Observed, Policy, Query};
 pub use expired::draws_on_expired;
 pub use held::{Held, held};
-pub use plan::{Extent, Part, Strategy, plan, plan_question};
+pub use pieces::answer_on_threads;
+pub use plan::{Extent, Part, Strategy, bytes_to_answer, plan, plan_ends, plan_question};
 pub use route::{Holders, Route, Stay, holders, route};
 
 use self::{
@@ -44,6 +48,7 @@ use crate::{
     events::{INPUTS, OUTPUTS},
     keys::{LISTS, Run},
     manifest::Kind,
+    records::Mesh,
 };
 
 /// Larger batches share no more work, and their indexes would not fit in 32 bits.
@@ -63,7 +68,8 @@ pub enum IfShort {
     /// Only if the sources' descendants do not fit. Then the part would have to go backward from
     /// all of its sinks, and a query of one part is sooner answered by a replay on many cores.
     AskForDescendants,
-    Ask,
+    /// Also if the ancestors that it gathers from the index do not fit, or take more than so many bytes.
+    AskBeyond(usize),
 }
 
 /// All that one part knows so far.
@@ -128,6 +134,20 @@ impl<'a> Reader<'a> {
         first.map_or(LISTS, |at| segments[at].nodes.start)
     }
 
+    /// The [layers](Manifest::layer) with all nodes that may hold a source, and that rows in the segments `own` may reach.
+    fn history(&self, own: Range<usize>) -> Vec<usize> {
+        let (manifest, floor) = (self.store.manifest, self.first_node_with_sources());
+        manifest.layers_before(manifest.segments.partition_point(|it| it.nodes.end <= floor), own)
+    }
+
+    /// What may hold a source, unless that is most of the inputs before the end of the segments `own`.
+    fn mesh(&self, own: &Range<usize>) -> Option<Mesh> {
+        let last = self.store.manifest.segments[..own.end].last()?;
+        let (all, inputs) = (Run::at(0, last.positions(INPUTS).end), self.sources.hull());
+        let is_fine = 2 * inputs.len().min(all.end.saturating_sub(inputs.start)) < all.len();
+        is_fine.then(|| Mesh { inputs, floor: self.first_node_with_sources() })
+    }
+
     /// Most flows end in the segment where they began. So if the part starts from one segment, all of
     /// that segment's tables are read in the first round trip.
     fn prefetch_home_tables(&mut self, strategy: Strategy, positions: Run) -> Result<(), Error> {
@@ -165,7 +185,7 @@ impl<'a> Reader<'a> {
 }
 
 /// Streams the rows, as blocks of [`contrail_query::sets`], of one part of a query whose sinks are outputs. The graph must be that
-/// of the query's policy.
+/// of the query's policy. If the query asks for its ends, the rows are the part's [share of those](ends::write).
 ///
 /// After an error, what has been written is some of the first rows, and perhaps the start of another.
 /// Memory stays near the budget unless the sets that one batch of rows needs at once take more.
@@ -178,6 +198,9 @@ pub fn answer(
     out: &mut dyn io::Write,
 ) -> Result<(), Error> {
     assert!(query.observed == Observed::Outputs, "a graph has no other sinks");
+    if query.ends {
+        return ends::write(manifest, query, part, objects, budget, out);
+    }
     let planned = Run { start: part.positions.start, end: part.positions.end };
     let own = planned.among(&manifest.segments, |segment| segment.positions(OUTPUTS));
     let mut reader =

@@ -1,7 +1,7 @@
 //! Chooses a query's strategy and cuts its sinks into parts, from the manifest alone.
 
 use contrail_machine::Span;
-use contrail_query::{Grain, Observed, Query};
+use contrail_query::{Grain, Observed, Policy, Query};
 use serde::{Deserialize, Serialize};
 
 use super::held::cut_before;
@@ -25,7 +25,9 @@ const LOOKING_UP_DIVISOR: u64 = 4;
 const REPEATED_WORK_DIVISOR: u64 = 2;
 /// The history that a scan crosses is at most this many times as large as its own rows and unions.
 /// More parts would end hardly sooner, and each would cost as much again.
-const REPEATED_HISTORY_FACTOR: u64 = 8;
+const REPEATED_HISTORY_FACTOR: f64 = 3.0;
+/// A stored byte of rows costs so much more if all of its inputs are sources, since it ends up in the answer.
+const ALL_SOURCES_SURCHARGE: f64 = 1.5;
 /// Following running totals reads a skeleton, and then a few times as much of the index.
 const FOLLOWING_BYTES_PER_SKELETON_BYTE: u64 = 4;
 /// A part is worth starting for this many stored bytes of graph.
@@ -78,6 +80,19 @@ pub enum Strategy {
     Forward,
 }
 
+/// The part of a graph that can matter to a query.
+struct Scope<'a> {
+    /// Of its sources, and of its sinks.
+    spans: [Span; 2],
+    /// The output positions of the segments that have its sinks.
+    hull: Run,
+    /// For each of those segments, its [`stretch`].
+    stretches: Vec<(Run, u64)>,
+    /// From the first source to the last sink.
+    history: &'a [Segment],
+    manifest: &'a Manifest,
+}
+
 impl Strategy {
     pub const ALL: [Strategy; 3] = [Strategy::Backward, Strategy::Scan, Strategy::Forward];
 }
@@ -90,20 +105,9 @@ pub fn plan(
     sinks: Extent,
     cores: u32,
 ) -> Vec<Part> {
-    // No output has a source that came after it.
-    let span = Span { start: sinks.span.start.max(sources.span.start), end: sinks.span.end };
-    let segments = Vec::from_iter(manifest.segments.iter().filter(|it| it.span.overlaps(span)));
-    let hull =
-        segments.iter().map(|it| it.positions(OUTPUTS)).reduce(Run::hull).unwrap_or_default();
-    let stretches = Vec::from_iter(segments.iter().map(|segment| stretch(segment, span)));
-    let cost: u64 = stretches.iter().map(|&(_, cost)| cost).sum();
-
-    let share = |extent: Extent, side: usize| {
-        let all = manifest.segments.last().map_or(0, |last| last.positions(side).end);
-        extent.bytes as f64 / all.max(1) as f64
-    };
-    let has_few_sinks = sinks.events <= FEW_EVENTS
-        && (query.grain == Grain::Event || sinks.bytes <= FEW_SINK_BYTES);
+    let scope = Scope::new(manifest, sources, sinks);
+    let (cost, has_few_sinks) = (scope.cost(), has_few_sinks(query, sinks));
+    let share = |extent: Extent, side: usize| share_of(manifest, extent, side);
     let cores = u64::from(cores.max(1));
     // Every part of a forward query looks up the sources, and finds their lasting descendants.
     let index = manifest.index_bytes();
@@ -111,8 +115,7 @@ pub fn plan(
     let goes_forward = !has_few_sinks
         && share(sources, INPUTS) * FORWARD_ADVANTAGE < share(sinks, OUTPUTS)
         && looking_up <= LEAST_PART_BYTES.max(cost / cores / LOOKING_UP_DIVISOR);
-    let since = Span { start: sources.span.start, end: span.end };
-    let history = manifest.segments.iter().filter(|segment| segment.span.overlaps(since));
+    let history = scope.history.iter();
     let for_sinks = match query.grain {
         Grain::Event => sinks.events / FEW_EVENTS,
         Grain::Byte => (sinks.events / FEW_EVENTS).max(sinks.bytes / FEW_SINK_BYTES),
@@ -124,8 +127,10 @@ pub fn plan(
     } else if has_few_sinks || history.clone().any(|segment| segment.is_dense) {
         (Strategy::Backward, for_sinks)
     } else {
-        let repeated: u64 = history.map(|segment| cost_of_crossing(segment, sources.span)).sum();
-        let most = 1 + REPEATED_HISTORY_FACTOR * cost / repeated.max(1);
+        let share = share(sources, INPUTS);
+        let repeated = scope.cost_of_crossing(share);
+        let own = cost as f64 * (1.0 + ALL_SOURCES_SURCHARGE * share);
+        let most = (1.0 + REPEATED_HISTORY_FACTOR * own / repeated.max(1) as f64) as u64;
         // A second round of parts that leaves cores idle takes as long as a full one.
         (Strategy::Scan, for_sinks.min(if most > cores { most / cores * cores } else { most }))
     };
@@ -135,18 +140,95 @@ pub fn plan(
 
     let first = if count > 1 && !goes_forward { &FIRST_PARTS[..] } else { &[] };
     let sizes = first.iter().copied().chain(std::iter::repeat_n(WHOLE_PART, count.max(1) as usize));
-    let mut cuts = vec![hull.start];
-    cuts.extend(cut(&stretches, &Vec::from_iter(sizes)));
-    cuts.push(hull.end);
-    cuts.dedup();
-    cuts.resize(cuts.len().max(2), hull.end);
-    let part = |cuts: &[u64]| Part {
-        positions: cuts[0]..cuts[1],
-        strategy,
-        sources: sources.span,
-        sinks: sinks.span,
-    };
-    cuts.windows(2).map(part).collect()
+    scope.parts(&Vec::from_iter(sizes), strategy)
+}
+
+/// The parts that find a query's ends without making its rows. `None` if the rows would cost less, as they
+/// do if either end is narrow.
+pub fn plan_ends(
+    manifest: &Manifest,
+    query: &Query,
+    sources: Extent,
+    sinks: Extent,
+    cores: u32,
+) -> Option<Vec<Part>> {
+    let scope = Scope::new(manifest, sources, sinks);
+    let is_dense = query.policy == Policy::Index || scope.history.iter().any(|it| it.is_dense);
+    let goes_forward =
+        plan(manifest, query, sources, sinks, cores)[0].strategy == Strategy::Forward;
+    if has_few_sinks(query, sinks) || goes_forward && (!is_dense || sources.events <= FEW_EVENTS) {
+        return None;
+    }
+    let share = share_of(manifest, sources, INPUTS);
+    let repeated = scope.cost_of_crossing(share);
+    // It crosses the history twice, and its rows only once.
+    let own = scope.cost() as f64 * (1.0 + share);
+    let most = 1.0 + REPEATED_HISTORY_FACTOR * own / (2 * repeated).max(1) as f64;
+    let count = (most as u64).min(cores.into()).min(scope.cost() / LEAST_PART_BYTES).max(1);
+    Some(scope.parts(&vec![WHOLE_PART; count as usize], Strategy::Scan))
+}
+
+/// About how many stored bytes of the graph end up in the answer, if sources and sinks are spread evenly.
+pub fn bytes_to_answer(manifest: &Manifest, sources: Extent, sinks: Extent) -> u64 {
+    let scope = Scope::new(manifest, sources, sinks);
+    let positions: u64 = scope.stretches.iter().map(|(positions, _)| positions.len()).sum();
+    let own = scale(scope.cost(), sinks.bytes.min(positions), positions);
+    (own as f64 * share_of(manifest, sources, INPUTS)) as u64
+}
+
+impl<'a> Scope<'a> {
+    fn new(manifest: &'a Manifest, sources: Extent, sinks: Extent) -> Scope<'a> {
+        // No output has a source that came after it.
+        let span = Span { start: sinks.span.start.max(sources.span.start), end: sinks.span.end };
+        let overlapping = |span: Span| {
+            let first = manifest.segments.partition_point(|it| it.span.end <= span.start);
+            let later = &manifest.segments[first..];
+            &later[..later.partition_point(|it| !span.is_empty() && it.span.start < span.end)]
+        };
+        let positions = overlapping(span).iter().map(|it| it.positions(OUTPUTS));
+        Scope {
+            spans: [sources.span, sinks.span],
+            hull: positions.reduce(Run::hull).unwrap_or_default(),
+            stretches: overlapping(span).iter().map(|segment| stretch(segment, span)).collect(),
+            history: overlapping(Span { start: sources.span.start, end: span.end }),
+            manifest,
+        }
+    }
+
+    /// What the last part reads of the history, if the sources are this `share` of the inputs.
+    fn cost_of_crossing(&self, share: f64) -> u64 {
+        let Some(oldest) = self.history.first() else { return 0 };
+        let first = self.manifest.segments.partition_point(|it| it.span.end <= oldest.span.start);
+        let end = (first + self.history.len()).min(self.manifest.segments.len());
+        let layers = self.manifest.layers_before(first, end - 1..end).into_iter();
+        layers.map(|at| cost_of_crossing(self.manifest.layer(at), share)).sum()
+    }
+
+    /// Of all its rows.
+    fn cost(&self) -> u64 {
+        self.stretches.iter().map(|&(_, cost)| cost).sum()
+    }
+
+    /// At least one. Their costs are in proportion to `sizes`.
+    fn parts(&self, sizes: &[u64], strategy: Strategy) -> Vec<Part> {
+        let (mut cuts, [sources, sinks]) = (vec![self.hull.start], self.spans);
+        cuts.extend(cut(&self.stretches, sizes));
+        cuts.push(self.hull.end);
+        cuts.dedup();
+        cuts.resize(cuts.len().max(2), self.hull.end);
+        let part = |cuts: &[u64]| Part { positions: cuts[0]..cuts[1], strategy, sources, sinks };
+        cuts.windows(2).map(part).collect()
+    }
+}
+
+fn has_few_sinks(query: &Query, sinks: Extent) -> bool {
+    sinks.events <= FEW_EVENTS && (query.grain == Grain::Event || sinks.bytes <= FEW_SINK_BYTES)
+}
+
+/// Of all bytes on its side of the run.
+fn share_of(manifest: &Manifest, extent: Extent, side: usize) -> f64 {
+    let all = manifest.segments.last().map_or(0, |last| last.positions(side).end);
+    (extent.bytes as f64 / all.max(1) as f64).min(1.0)
 }
 
 /// The one part of a question about the state or about branches. Its task replays the run from a cut
@@ -198,14 +280,11 @@ fn cost_of_following(segment: &Segment) -> u64 {
     }
 }
 
-/// About how many stored bytes of a segment a scan reads, if the segment comes before its rows.
-fn cost_of_crossing(segment: &Segment, sources: Span) -> u64 {
-    match segment.skeleton {
-        Skeleton::Stored(_) | Skeleton::Empty if !segment.span.overlaps(sources) => {
-            2 * segment.skeleton.bytes()
-        }
-        skeleton => skeleton.bytes() + segment.stream(Kind::Lasting).bytes,
-    }
+/// About how many stored bytes of a segment a scan reads, if the segment comes before its rows and the
+/// sources are this `share` of the inputs. Covers spare it lists, but few blocks of unions.
+fn cost_of_crossing(segment: &Segment, share: f64) -> u64 {
+    let lists = if segment.lists_last { segment.stream(Kind::Lists).bytes } else { 0 };
+    segment.skeleton.bytes() + segment.stream(Kind::Lasting).bytes + (lists as f64 * share) as u64
 }
 
 /// The positions between parts whose costs are in proportion to `sizes`.

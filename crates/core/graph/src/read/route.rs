@@ -9,7 +9,6 @@
 //! [`holders`] at one cut are given, and a replay says which of those was read.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BinaryHeap},
     ops::Range,
 };
@@ -109,11 +108,11 @@ pub fn holders(
     let mut store = Store::new(manifest, objects, STORE_BYTES);
     let path = Path::between(&mut store, ends)?.ok();
     let Some(path) = path.filter(|path| span <= path.last - path.first) else { return Ok(None) };
-    // For each list of changes, the locations whose last change has been seen.
-    let (mut settled, mut holders) = (<[LiveSet; 3]>::default(), Vec::new());
+    // The locations whose last change has been seen.
+    let (mut settled, mut holders) = (LiveSet::default(), Vec::new());
     let is_whole = path.visit_changes(&mut store, (0..span).rev(), |filled_in, head, name| {
-        let (list, start) = ((head.start / LOCATIONS) as usize, head.start as u32);
-        settled[list].insert(start..start + head.len, |locations| {
+        let start = head.start as u32;
+        settled.insert(start..start + head.len, |locations| {
             let held = path.held_by(locations, head, name);
             holders.extend(held.map(|locations| Holders { locations, filled_in }));
         });
@@ -265,9 +264,6 @@ fn find_stays(store: &mut Store<'_>, path: &Path) -> Result<Route, Error> {
     if !is_whole {
         return Ok(Route::Crowded { spans });
     }
-    // The changes list a location twice if transfers read it as well. Its stay lasts until both end.
-    stays.sort_by_key(|stay| (stay.filled_in, stay.location, Reverse(stay.lasts_until)));
-    stays.dedup_by_key(|stay| (stay.filled_in, stay.location));
     Ok(Route::Found { spans, stays, has_dead_copies })
 }
 

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use super::{
     event_starts::EventStarts,
     grouped::Grouped,
+    join::Join,
     store::{Place, Store, Table},
 };
 use crate::{
@@ -27,9 +28,17 @@ const REGIONS: usize = 1 << 15;
 const MOST_STRETCHES: usize = 2048;
 /// How many foreseen columns before a missing one are read with it.
 const BLOCKS_BEHIND: usize = 64;
+/// The waits for memory of so many look-ups overlap, and what they fetch stays in the nearest cache.
+const LOOK_UPS_TOGETHER: usize = 128;
 const BATCH_RUNS: usize = 1 << 19;
+/// A join reads the table of every segment, which fewer runs would not need.
+const JOINED_RUNS_PER_SEGMENT_MIN: usize = 8;
 /// A run in a batch, with its record and its place in the order of positions.
 pub(super) const BYTES_PER_BATCH_RUN: usize = 64;
+/// The same in a [`Join`].
+const BYTES_PER_JOINED_RUN: usize = 40;
+/// What [`EventStarts`] takes for four events.
+const BYTES_PER_FOUR_EVENTS: u64 = 9;
 const SEVERAL: u64 = (TIERS as u64) << TIER_SHIFT;
 
 /// Runs of keys, in which each run of inputs has been replaced by what an answer calls it.
@@ -75,7 +84,11 @@ pub(super) struct Selection<'a> {
     upcoming: Vec<(u64, Place)>,
     chunk_bytes: usize,
     budget_bytes: usize,
-    has_overflowed: bool,
+    /// Whether the chunks of all events that may be asked about fit in the budget.
+    fits: bool,
+    /// Where the segments end that will be asked about.
+    segments_end: usize,
+    join: Option<Join>,
 }
 
 #[derive(Clone)]
@@ -138,13 +151,17 @@ impl<'a> Selection<'a> {
             false => Terms::Nothing,
         });
         let mut terms = Vec::from_iter(terms);
-        drop_unused_channels(store, side, within, &mut terms)?;
+        drop_unused_channels(store, side, within.clone(), &mut terms)?;
         let segments = || manifest.segments.iter().map(|it| it.positions(side)).zip(&terms);
         let selected = segments().filter(|(_, terms)| !matches!(terms, Terms::Nothing));
         let hull = selected.map(|(positions, _)| positions).reduce(Run::hull).unwrap_or_default();
         let is_plain = grain == Grain::Byte
             && segments()
                 .all(|(run, terms)| !run.overlaps(hull) || matches!(terms, Terms::Everything));
+        let asked = within.clone().filter(|&at| !matches!(terms[at], Terms::Nothing));
+        let events: u64 = asked.map(|at| manifest.segments[at].events[side].0.numbers.len()).sum();
+        let fits =
+            grain == Grain::Byte || events / 4 * BYTES_PER_FOUR_EVENTS <= budget_bytes as u64;
         Ok(Selection {
             manifest,
             side,
@@ -158,7 +175,9 @@ impl<'a> Selection<'a> {
             upcoming: Vec::new(),
             chunk_bytes: 0,
             budget_bytes,
-            has_overflowed: false,
+            fits,
+            segments_end: within.end,
+            join: None,
         })
     }
 
@@ -166,10 +185,19 @@ impl<'a> Selection<'a> {
         self.hull
     }
 
-    /// How many runs [`Selection::identify_all`] should be given at once. So many stay in the processor's
-    /// cache. But once the events do not fit in memory each call reads them again, so more is better.
-    pub(super) fn batch_runs_max(&self) -> usize {
-        if self.has_overflowed { usize::MAX } else { BATCH_RUNS }
+    /// How many runs [`Selection::identify_all`] should be given at once, by a caller that has so many
+    /// bytes for them. A few stay in the processor's cache. But if the events do not fit in memory
+    /// each call reads them again, so more is better, and with a join the runs get the events' memory too.
+    pub(super) fn batch_runs_max(&self, bytes: usize) -> usize {
+        match self.join {
+            Some(_) => (bytes + self.budget_bytes - self.chunk_bytes_max()) / BYTES_PER_JOINED_RUN,
+            None if self.fits => BATCH_RUNS.min(bytes / BYTES_PER_BATCH_RUN),
+            None => bytes / BYTES_PER_BATCH_RUN,
+        }
+    }
+
+    fn chunk_bytes_max(&self) -> usize {
+        self.budget_bytes / if self.join.is_some() { 8 } else { 1 }
     }
 
     /// The segments that may have selected positions within `run`.
@@ -258,17 +286,11 @@ impl<'a> Selection<'a> {
         store: &mut Store<'_>,
         mut keys: Vec<Run>,
     ) -> Result<Identified, Error> {
-        let (hull, mut more, mut missed) = (self.hull, Vec::new(), Vec::new());
-        for (index, run) in (0_u32..).zip(&mut keys).filter(|(_, run)| run.start < LISTS) {
-            *run = run.within(hull);
-            if run.is_empty() {
-                *run = Run::default();
-            } else if !self.is_plain {
-                match self.identify_at_once(*run) {
-                    Some(ids) => *run = ids,
-                    None => missed.push(index),
-                }
-            }
+        let (hull, mut more) = (self.hull, Vec::new());
+        let mut missed = self.identify_at_once(&mut keys);
+        let are_many = missed.len() > JOINED_RUNS_PER_SEGMENT_MIN * self.segments_end;
+        if are_many && !self.fits && self.grain == Grain::Event {
+            self.join(store)?.identify(store, &mut keys, &mut missed)?;
         }
         if !missed.is_empty() {
             self.prefetch(store, missed.iter().map(|&index| keys[index as usize]))?;
@@ -296,13 +318,54 @@ impl<'a> Selection<'a> {
         Ok(Identified { keys, more })
     }
 
-    /// `None` unless the run lies in a chunk that is wholly selected, and was the last used in its region.
-    #[inline]
-    fn identify_at_once(&self, run: Run) -> Option<Run> {
-        let region = (run.start >> REGION_SHIFT) as usize % REGIONS;
-        let chunk = &self.chunks[self.by_region[region] as usize];
-        (chunk.is_all_selected && chunk.positions.includes(run))
-            .then(|| chunk.events.as_ref().map_or(run, |events| events.numbers_of(run)))
+    fn join(&mut self, store: &mut Store<'_>) -> Result<&Join, Error> {
+        if let Some(join) = self.join.take() {
+            return Ok(self.join.insert(join));
+        }
+        let segments = self.segments(self.hull).take_while(|&at| at < self.segments_end);
+        let tables = Vec::from_iter(segments.filter_map(|at| Some((at, self.table(at)?))));
+        let mut blocks = Vec::new();
+        for (index, &(segment, table)) in tables.iter().enumerate() {
+            if !store.has_table(table) {
+                store.prefetch_tables(tables[index..].iter().map(|&(_, table)| table))?;
+            }
+            for EventBlock { outline, columns } in store.event_table(table)?.iter() {
+                if matches!(self.terms[segment].narrowed(outline), Terms::Everything) {
+                    blocks.push((*outline, Place::in_segment(segment, columns[LENGTHS])));
+                }
+            }
+        }
+        Ok(self.join.insert(Join::new(blocks)))
+    }
+
+    /// Identifies each run of inputs that lies in a chunk which is wholly selected, and was the last used in its
+    /// region. Returns the indexes of the others that may be selected.
+    fn identify_at_once(&self, keys: &mut [Run]) -> Vec<u32> {
+        let (mut missed, mut found) = (Vec::new(), Vec::with_capacity(LOOK_UPS_TOGETHER));
+        for (first, keys) in
+            (0..).step_by(LOOK_UPS_TOGETHER).zip(keys.chunks_mut(LOOK_UPS_TOGETHER))
+        {
+            for (index, run) in keys.iter_mut().enumerate().filter(|(_, run)| run.start < LISTS) {
+                *run = run.within(self.hull);
+                if run.is_empty() {
+                    *run = Run::default();
+                } else if !self.is_plain {
+                    let region = (run.start >> REGION_SHIFT) as usize % REGIONS;
+                    let chunk = &self.chunks[self.by_region[region] as usize];
+                    if !(chunk.is_all_selected && chunk.positions.includes(*run)) {
+                        missed.push((first + index) as u32);
+                    } else if let Some(events) = &chunk.events {
+                        events.prefetch_stretch(run.start);
+                        found.push((index, events));
+                    }
+                }
+            }
+            found.iter().for_each(|&(index, events)| events.prefetch_starts(keys[index].start));
+            found
+                .drain(..)
+                .for_each(|(index, events)| keys[index] = events.numbers_of(keys[index]));
+        }
+        missed
     }
 
     /// Visits the selected parts of `run` in order. At the event grain each lies within one event,
@@ -418,23 +481,16 @@ impl<'a> Selection<'a> {
             (None, Terms::Nothing) => Chunk { positions, ..Chunk::default() },
             (None, _) => Chunk { positions, is_all_selected: true, ..Chunk::default() },
         };
-        if self.chunk_bytes > self.budget_bytes {
-            self.drop_half_of_the_chunks();
+        if self.chunk_bytes > self.chunk_bytes_max() {
+            self.chunks.truncate(1);
+            self.by_start.clear();
+            self.by_region.fill(0);
+            (self.chunk_bytes, self.fits) = (0, false);
         }
         self.chunk_bytes += chunk.bytes();
         self.by_start.insert(positions.start, self.chunks.len() as u32);
         self.chunks.push(chunk);
         Ok(self.chunks.len() as u32 - 1)
-    }
-
-    /// Batches pass over the same blocks in a cycle, which defeats dropping the oldest.
-    fn drop_half_of_the_chunks(&mut self) {
-        self.chunks = std::mem::take(&mut self.chunks).into_iter().step_by(2).collect();
-        let starts = self.chunks.iter().map(|chunk| chunk.positions.start);
-        self.by_start = starts.zip(0..).skip(1).collect();
-        self.by_region.fill(0);
-        self.has_overflowed = true;
-        self.chunk_bytes = self.chunks.iter().map(Chunk::bytes).sum();
     }
 
     fn columns(

@@ -15,7 +15,7 @@ use crate::{
     },
     keys::{Run, TIER_SHIFT, number_of},
     manifest::{EventBlock, Folder, Kind, RecordBlock, Stored, Stream},
-    records::Records,
+    records::{Mesh, Records},
 };
 
 /// The most that one round trip asks for. Reading it takes several times as long as the latency.
@@ -34,7 +34,7 @@ const FREE_BYTES: u64 = 1 << 20;
 /// Some stored bytes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Place {
-    /// The folders of the segments are numbered first, and then those of the trees.
+    /// The folders of the [layers](Manifest::layer) are numbered first, and then those of the trees.
     folder: usize,
     pub(crate) stored: Stored,
     /// Rows, and the unions that only they reach, are read by one part of a query. All else is
@@ -58,6 +58,7 @@ pub(crate) struct Store<'a> {
     /// Those of all indexes, and where each index's start.
     trees: Vec<&'a Tree>,
     first_trees: Vec<usize>,
+    first_tree_folder: usize,
     objects: &'a dyn Objects,
     /// As read: not yet checked or decompressed, since much that is read ahead is never used.
     cache: FxHashMap<Address, Bytes>,
@@ -129,6 +130,7 @@ impl<'a> Store<'a> {
             manifest,
             trees,
             first_trees,
+            first_tree_folder: manifest.segments.len() + manifest.bridges().count(),
             trips: 0,
             codec: Codec::default(),
             pages: FxHashMap::default(),
@@ -258,15 +260,36 @@ impl<'a> Store<'a> {
         self.check(&places[0], into)
     }
 
+    /// Decodes the first of `places`, or with a mesh only what that [catches](Records::sift). The rest is
+    /// not checked, since it is not used.
+    pub(crate) fn sift_first(
+        &mut self,
+        places: &[Place],
+        mesh: Option<Mesh>,
+        into: &mut Records,
+    ) -> Result<(), Error> {
+        let (Some(mesh), Some((Table::Records { kind, segment }, heads))) =
+            (mesh, places[0].listed)
+        else {
+            return self.decode_first(places, into);
+        };
+        self.decoded_bytes += u64::from(places[0].stored.len);
+        into.sift(&self.first_of(places)?, mesh)?;
+        if into.len() == 0 {
+            return Ok(());
+        }
+        checks::block_of(self.manifest.layer(segment), kind, into)?;
+        ensure(heads.includes(into.hull()), "a block is not the one that its table lists")
+    }
+
     /// The records must be those of a block at `place`, or else of the skeleton there.
     pub(crate) fn check(&self, place: &Place, records: &Records) -> Result<(), Error> {
-        let segments = &self.manifest.segments;
         let Some((table, heads)) = place.listed else {
-            return checks::block_of(&segments[place.folder], Kind::Lasting, records);
+            return checks::block_of(self.manifest.layer(place.folder), Kind::Lasting, records);
         };
         match table {
             Table::Records { kind, segment } => {
-                checks::block_of(&segments[segment], kind, records)?
+                checks::block_of(self.manifest.layer(segment), kind, records)?
             }
             Table::Events { .. } => unreachable!("events are no records"),
         }
@@ -286,7 +309,7 @@ impl<'a> Store<'a> {
             let Table::Records { kind, segment } = table else {
                 unreachable!("it lists no records")
             };
-            let heads = checks::heads_of(&self.manifest.segments[segment], kind);
+            let heads = checks::heads_of(self.manifest.layer(segment), kind);
             checks::record_table(stream(self.manifest, table).1, heads, &blocks)?;
             self.record_tables.insert(table, blocks);
         }
@@ -395,7 +418,7 @@ impl<'a> Store<'a> {
     pub(super) fn tree(&self, volume: usize, bucket: Option<usize>) -> (usize, &'a Tree) {
         let at = self.first_trees[volume]
             + bucket.unwrap_or(self.manifest.indexes[volume].buckets.len());
-        (self.manifest.segments.len() + at, self.trees[at])
+        (self.first_tree_folder + at, self.trees[at])
     }
 
     /// The children in the first of `places`, which is a page that covers `addresses`.
@@ -433,17 +456,17 @@ impl<'a> Store<'a> {
     }
 
     fn folder(&self, index: usize) -> &'a Folder {
-        let segments = &self.manifest.segments;
-        segments
-            .get(index)
-            .map_or_else(|| &self.trees[index - segments.len()].folder, |it| &it.folder)
+        match index.checked_sub(self.first_tree_folder) {
+            Some(tree) => &self.trees[tree].folder,
+            None => &self.manifest.layer(index).folder,
+        }
     }
 }
 
 /// The folder of a table, and the stream that the table lists.
-fn stream(Manifest { segments, .. }: &Manifest, table: Table) -> (usize, &Stream) {
+fn stream(manifest: &Manifest, table: Table) -> (usize, &Stream) {
     match table {
-        Table::Records { kind, segment } => (segment, segments[segment].stream(kind)),
-        Table::Events { side, segment } => (segment, &segments[segment].events[side].1),
+        Table::Records { kind, segment } => (segment, manifest.layer(segment).stream(kind)),
+        Table::Events { side, segment } => (segment, &manifest.segments[segment].events[side].1),
     }
 }

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use super::{
-    IfShort, Reader,
+    Reader,
     node_map::{Absent, NodeMap},
     probe::{Leaves, Probe},
     rows::Rows,
@@ -182,13 +182,8 @@ impl Descent {
                 }
                 let edges = self.to_nodes.len() + self.to_outputs.len();
                 let bytes = edges * size_of::<Entry>() + self.states.bytes();
-                if bytes > reader.sets_bytes + reader.batch_bytes {
-                    return if reader.if_short == IfShort::Ask {
-                        Err(Error::WantsMemory)
-                    } else {
-                        Ok(false)
-                    };
-                } else if self.has_met_dense_segment
+                if bytes > reader.sets_bytes + reader.batch_bytes
+                    || self.has_met_dense_segment
                     || effort.would_be_spent(&reader.store, edges as u64 * BYTES_PER_EDGE)
                 {
                     return Ok(false);

@@ -48,8 +48,9 @@ fn name(namer: &mut Namer, summary: &Summary) -> Result<Epoch, Error> {
 fn add(tip: Tip, epoch: &Epoch, objects: &InMemory) -> Result<Tip, Error> {
     let (layout, start) = (Layout::default(), tip.span().end);
     let written = layout.write(epoch, &format!("segment-{start}"), objects)?;
-    let mut publisher = Publisher::resume(layout, tip, objects)?;
-    publisher.add(written, &format!("index-{start}"), objects)?;
+    let mut publisher = Publisher::resume(tip, objects)?;
+    publisher.add(written)?;
+    publisher.index(layout, &format!("index-{start}"), objects)?;
     Ok(publisher.publish(objects)?.tip)
 }
 

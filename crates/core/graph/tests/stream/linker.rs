@@ -1,21 +1,16 @@
 //! Schedules the steps of a stream at random, in every way that a cluster may.
 
-use std::{
-    collections::VecDeque,
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
-};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use contrail_graph::link::stream::{
-    self, Follower, FollowerSettings, IndexJob, MergeJob, Named, Prepared, Published,
-};
+use contrail_graph::link::stream::{IndexJob, Lookahead, MergeJob, Named, Prepared, Published};
 use contrail_jit::Native;
-use contrail_machine::Machine;
+use contrail_machine::{Machine, Memory};
 use contrail_testkit::TrafficWorld;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::*;
 
-pub(super) type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
+pub(super) type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 #[derive(Clone, Copy)]
 pub(super) struct Mishaps {
@@ -39,9 +34,9 @@ pub(super) struct Linker<'a> {
 /// What is under way in one attempt, and is lost with it.
 struct Attempt {
     publisher: Publisher,
-    indexing: VecDeque<IndexJob>,
+    indexing: Option<IndexJob>,
     merging: Option<MergeJob>,
-    /// These are deleted when no job is left that could read them.
+    /// These are deleted when no merge is left that could read them.
     needless: Vec<String>,
 }
 
@@ -63,7 +58,7 @@ impl Running {
 }
 
 impl stream::Replay for Running {
-    type Error = Box<dyn std::error::Error>;
+    type Error = Box<dyn std::error::Error + Send + Sync>;
 
     fn machine(&self) -> &Machine {
         &self.machine
@@ -72,6 +67,16 @@ impl stream::Replay for Running {
     fn run(&mut self, until: InstructionCount, logger: &mut Logger) -> Outcome<()> {
         Ok(_) = self.machine.run(until, &mut self.world, &mut self.native.logging(logger));
         Ok(())
+    }
+
+    fn skip(&mut self, until: InstructionCount) -> Outcome<()> {
+        Ok(_) = self.machine.run(until, &mut self.world, &mut ());
+        Ok(())
+    }
+
+    fn fork(&self) -> Outcome<Running> {
+        let (machine, world) = (self.machine.fork(Memory::new()?), self.world.clone());
+        Ok(Running { machine, world, native: self.native.clone() })
     }
 }
 
@@ -123,7 +128,7 @@ impl<'a> Linker<'a> {
 
     fn attempt(&mut self) -> Outcome<()> {
         let namer = Namer::resume(&self.saved, &self.store, 1 << 30)?;
-        let publisher = Publisher::resume(self.layout, self.saved.clone(), &self.store)?;
+        let publisher = Publisher::resume(self.saved.clone(), &self.store)?;
         let (indexing, merging, needless) = Default::default();
         let mut attempt = Attempt { publisher, indexing, merging, needless };
         let mut cuts = vec![namer.at().0];
@@ -136,6 +141,9 @@ impl<'a> Linker<'a> {
             false => self.spread(namer, &cuts, &mut attempt)?,
         }
         self.finish_jobs(&mut attempt, true)?;
+        if self.random.random() {
+            attempt.publisher.index(self.layout, &self.prefix(), &self.store)?;
+        }
         self.publish(&mut attempt)
     }
 
@@ -146,22 +154,26 @@ impl<'a> Linker<'a> {
             FollowerSettings { policy: self.case.policy, layout: self.layout, logger_bytes };
         let (mut follower, asked) =
             (Follower::new(namer, settings), self.random.random_range(0..=4));
+        let (naming, mut lookahead) = (follower.naming(), Lookahead::default());
+        let (mut released, most_pieces) = (Vec::new(), self.random.random_range(1..5));
         for cut in cuts.iter().copied().map(InstructionCount) {
-            let (mut epochs, is_last) = (Vec::new(), cut == self.case.history.instructions);
+            let is_last = cut == self.case.history.instructions;
             while follower.logged_until() < cut {
-                follower.log(&mut replay, cut, |epoch| epochs.push(epoch))?;
+                let pieces = self.random.random_range(1..=most_pieces);
+                follower.log(&mut replay, cut, pieces, |logged| {
+                    released.extend(lookahead.push(logged.seal()));
+                })?;
             }
             if is_last || self.random.random_ratio(asked, 4) {
-                follower.release();
+                released.extend(lookahead.release());
             }
-            if is_last || self.random.random() {
-                follower.name_released(|epoch| epochs.push(epoch))?;
+            // The naming thread may be any number of epochs behind the logger.
+            let count = released.len();
+            let count = if is_last { count } else { count.min(self.random.random_range(0..8)) };
+            for epoch in released.drain(..count) {
+                let epoch = naming.name(epoch.prepare(&self.layout)?, 1)?;
+                naming.with_namer(|namer| self.take(epoch, namer, attempt))?;
             }
-            let last = epochs.pop();
-            for epoch in epochs {
-                self.take(Some(epoch), None, attempt)?;
-            }
-            self.take(last, Some(follower.namer()), attempt)?;
         }
         Ok(())
     }
@@ -187,28 +199,19 @@ impl<'a> Linker<'a> {
             let named = namer.name(&transfer[1..], self.random.random_range(1..4))?;
             let prepared = Prepared { transfer: transfer[1..].to_vec(), pruned };
             let epoch = Epoch { prepared, named: Named::unpack(&named.pack())? };
-            self.take(Some(epoch), Some(&mut namer), attempt)?;
+            self.take(epoch, &mut namer, attempt)?;
         }
         Ok(())
     }
 
-    fn take(
-        &mut self,
-        epoch: Option<Epoch>,
-        namer: Option<&mut Namer>,
-        attempt: &mut Attempt,
-    ) -> Outcome<()> {
-        let Some(mut epoch) = epoch else { return Ok(()) };
-        if let Some(namer) = namer.filter(|_| self.random.random_ratio(1, 5)) {
+    fn take(&mut self, mut epoch: Epoch, namer: &mut Namer, attempt: &mut Attempt) -> Outcome<()> {
+        if self.random.random_ratio(1, 5) {
             namer.add_snapshot(&mut epoch.named)?;
         }
-        let [own, index] = [self.prefix(), self.prefix()];
-        let written = sent(self.layout.write(&epoch, &own, &self.store)?);
-        if attempt.indexing.is_empty() && self.random.random_ratio(2, 3) {
-            attempt.publisher.add(written, &index, &self.store)?;
-        } else {
-            let job = attempt.publisher.begin_index(written, &index, &self.store)?;
-            attempt.indexing.push_back(sent(job));
+        let prefix = self.prefix();
+        attempt.publisher.add(sent(self.layout.write(&epoch, &prefix, &self.store)?))?;
+        if attempt.indexing.is_none() && self.random.random_ratio(2, 3) {
+            attempt.indexing = attempt.publisher.begin_index(self.random.random_range(1..9));
         }
         self.finish_jobs(attempt, false)?;
         if attempt.merging.is_none() {
@@ -223,14 +226,10 @@ impl<'a> Linker<'a> {
     }
 
     fn finish_jobs(&mut self, attempt: &mut Attempt, is_last: bool) -> Outcome<()> {
-        if is_last || self.random.random() {
-            let mut volumes = Vec::new();
-            while let Some(job) = attempt.indexing.pop_back() {
-                volumes.push(sent(job.run(self.layout, &self.prefix(), &self.store)?));
-            }
-            for volume in volumes.into_iter().rev() {
-                attempt.publisher.add_indexed(volume, &self.store)?;
-            }
+        if let Some(job) = attempt.indexing.take_if(|_| is_last || self.random.random()) {
+            let threads = self.random.random_range(1..3);
+            let indexed = job.run(self.layout, threads, &self.prefix(), &self.store)?;
+            attempt.publisher.add_indexed(indexed, &self.store)?;
         }
         if let Some(job) = attempt.merging.take_if(|_| is_last || self.random.random()) {
             let merged = sent(job.run(self.layout, &self.prefix(), &self.store)?);
@@ -244,7 +243,7 @@ impl<'a> Linker<'a> {
         self.store.call()?;
         self.saved = sent(tip);
         attempt.needless.extend(needless);
-        if attempt.indexing.is_empty() && attempt.merging.is_none() {
+        if attempt.merging.is_none() {
             for name in attempt.needless.drain(..) {
                 self.case.objects.contents().remove(&name).expect("it is needless only once");
             }

@@ -1,6 +1,6 @@
 //! A service that runs for months costs no more at the end than it did early on.
 
-use contrail_graph::link::stream::{Follower, FollowerSettings, Published};
+use contrail_graph::link::stream::Published;
 
 use super::{linker::Running, *};
 
@@ -30,17 +30,16 @@ fn a_stream_with_retention_stays_level_over_two_thousand_lengths() {
     let settings = FollowerSettings { policy: case.policy, layout, logger_bytes: LOGGER_BUDGET };
     let mut follower = Follower::new(Namer::default(), settings);
     let mut replay = Running::at(&case.guest, InstructionCount(0));
-    let mut publisher = Publisher::resume(layout, Tip::default(), &case.objects).unwrap();
+    let mut publisher = Publisher::resume(Tip::default(), &case.objects).unwrap();
     let (length, mut probes) = (case.history.instructions.0 / LENGTHS, Vec::new());
     for number in 1..=LENGTHS {
         let objects = &case.objects;
-        let (mut epochs, until) = (Vec::new(), InstructionCount(number * length));
-        follower.log(&mut replay, until, |_| unreachable!("all are named")).unwrap();
-        follower.release();
-        follower.name_released(|epoch| epochs.push(epoch)).unwrap();
-        let [epoch] = &epochs[..] else { panic!("a length is one epoch") };
-        let written = layout.write(epoch, &format!("s{number}"), objects);
-        publisher.add(written.unwrap(), &format!("i{number}"), objects).unwrap();
+        let (mut logged, until) = (Vec::new(), InstructionCount(number * length));
+        follower.log(&mut replay, until, 1, |epoch| logged.push(epoch.seal())).unwrap();
+        let [summary] = &logged[..] else { panic!("a length is one epoch") };
+        let epoch = follower.naming().name(layout.prepare(summary, None).unwrap(), 1).unwrap();
+        publisher.add(layout.write(&epoch, &format!("s{number}"), objects).unwrap()).unwrap();
+        publisher.index(layout, &format!("i{number}"), objects).unwrap();
         while let Some(job) =
             publisher.due_merge(InstructionCount(0), LENGTHS_PER_VOLUME_MAX * length)
         {
@@ -52,7 +51,7 @@ fn a_stream_with_retention_stays_level_over_two_thousand_lengths() {
         needless.iter().for_each(|name| _ = objects.contents().remove(name).unwrap());
 
         if number.is_multiple_of(LENGTHS_PER_PROBE) {
-            probes.push(measure(&case, &tip, follower.namer()));
+            probes.push(follower.naming().with_namer(|namer| measure(&case, &tip, namer)));
         }
         if number.is_multiple_of(LENGTHS / 2) {
             let lengths = tip.span().len() / length;

@@ -5,18 +5,21 @@ mod linker;
 mod long_run;
 
 use contrail_graph::{
-    link::stream::{Budget as SizeBudget, Doomed, Epoch, Namer, Publisher, Tip, Verdict},
+    link::stream::{
+        self, Budget as SizeBudget, Doomed, Epoch, Follower, FollowerSettings, Logged, Namer,
+        Publisher, Verdict,
+    },
     read::Route,
 };
 
-use self::linker::{Linker, Mishaps};
+use self::linker::{Linker, Mishaps, Running};
 use super::*;
 
 /// Links the whole run, and leaves only what its last tip needs. `case` then reads that graph.
 fn stream(case: &mut Case, epochs: u64, mishaps: Mishaps) -> Tip {
     case.objects.contents().clear();
     let tip = Linker::new(case, epochs, mishaps).link_all();
-    let publisher = Publisher::resume(Layout::default(), tip.clone(), &case.objects).unwrap();
+    let publisher = Publisher::resume(tip.clone(), &case.objects).unwrap();
     let needed = BTreeSet::from_iter(publisher.objects());
     if !mishaps.crashes {
         assert!(case.objects.contents().keys().eq(&needed), "an object is left behind");
@@ -84,7 +87,7 @@ proptest! {
 fn check_route(case: &Case, ends: [Position; 2], is_streamed: bool) {
     let route = read::route(&case.manifest, ends, &case.objects).unwrap();
     let Route::Found { spans, stays, has_dead_copies } = route else { panic!("{route:?}") };
-    let names_every_exit = is_streamed || case.naming == Naming::EveryExit;
+    let names_every_exit = is_streamed || case.kind != WaveKind::Closed;
     assert_eq!(has_dead_copies, names_every_exit && spans.len() > 1);
     for span in 1..spans.len() {
         let held = stays.iter().filter(|stay| stay.filled_in < span && span <= stay.lasts_until);
@@ -97,6 +100,24 @@ fn check_route(case: &Case, ends: [Position; 2], is_streamed: bool) {
             "{span} of {spans:?}"
         );
     }
+}
+
+#[test]
+fn a_piece_whose_logger_is_full_ends_the_step_and_the_next_step_has_no_pieces() {
+    let guest = Guest { elf: echo_elf(1 << 16), traffic: traffic([(7, 1 << 16); 100].into_iter()) };
+    let now = |replay: &Running| stream::Replay::machine(replay).cpu.instructions;
+    let end = now(&Running::at(&guest, InstructionCount(u64::MAX)));
+    let mut replay = Running::at(&guest, InstructionCount(0));
+    let settings =
+        FollowerSettings { policy: Policy::Data, layout: Layout::default(), logger_bytes: 4 << 20 };
+    let (mut follower, mut spans) = (Follower::new(Namer::default(), settings), Vec::new());
+    for step in 1..=2 {
+        follower.log(&mut replay, end, 4, |logged| spans.push(logged.span())).unwrap();
+        assert_eq!(spans.len(), step, "{spans:?}");
+        assert_eq!(now(&replay), spans[step - 1].end);
+    }
+    assert!(spans[0].end == spans[1].start && spans[1].end < end, "{spans:?}");
+    assert!(spans[1].len() > 2 * spans[0].len(), "the second lacks the whole budget: {spans:?}");
 }
 
 #[test]
@@ -120,10 +141,11 @@ fn the_steps_of_a_stream_refuse_what_belongs_to_another_epoch_or_attempt() {
 
     let mut prefixes = (0..).map(|number| format!("p{number}"));
     let mut add_all = |epochs: &[&Epoch]| {
-        let mut publisher = Publisher::resume(layout, Tip::default(), &objects)?;
-        epochs.iter().zip(&mut prefixes).try_for_each(|(epoch, prefix)| {
-            publisher.add(layout.write(epoch, &prefix, &objects)?, &format!("{prefix}/i"), &objects)
-        })
+        let mut publisher = Publisher::resume(Tip::default(), &objects)?;
+        epochs
+            .iter()
+            .zip(&mut prefixes)
+            .try_for_each(|(epoch, prefix)| publisher.add(layout.write(epoch, &prefix, &objects)?))
     };
     add_all(&[&one[0], &one[1], &one[2]]).unwrap();
     assert!(is_refused(add_all(&[&one[0], &one[1], &other[2]])));
@@ -147,4 +169,38 @@ fn a_graph_outgrows_its_budget_if_its_newest_part_does() {
         check(bytes - 1),
         Err(Verdict::OutgrowsBudget { span, bytes, bytes_max: bytes - 1 })
     );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, max_shrink_iters: 16, ..Default::default() })]
+
+    #[test]
+    fn a_follower_that_begins_late_takes_no_unknown_word_for_clean(seed: u64, epochs in 1..6_u64) {
+        let (case, layout) = (Case::new(seed, 4000, 1), Layout::default());
+        let (end, objects) = (case.history.instructions.0, InMemory::default());
+        let start = InstructionCount(end / 2);
+        let mut replay = linker::Running::at(&case.guest, start);
+        let first_kept = stream::Replay::machine(&replay).cpu.input_position;
+        let first_sink = stream::Replay::machine(&replay).cpu.output_position.0;
+        let settings = FollowerSettings { policy: case.policy, layout, logger_bytes: LOGGER_BUDGET };
+        let mut follower = Follower::new(Namer::starting_at(start), settings);
+        let (naming, mut publisher) = (follower.naming(), Publisher::resume(Tip::default(), &objects)?);
+        for epoch in 1..=epochs {
+            let until = InstructionCount(start.0 + (end - start.0) * epoch / epochs);
+            let add = |logged: Logged| {
+                let (prefix, summary) = (format!("s{}", logged.span()), logged.seal());
+                let epoch = naming.name(layout.prepare(&summary, None).unwrap(), 1).unwrap();
+                publisher.add(layout.write(&epoch, &prefix, &objects).unwrap()).unwrap();
+            };
+            follower.log(&mut replay, until, 1 + seed as usize % 2, add).unwrap();
+        }
+        let span = publisher.publish(&objects)?.tip.span();
+        let manifest = publisher.root().open(span, &objects)?;
+        let query = Query { policy: case.policy, ..Query::default() };
+        let rows = contrail_oracle::rows(&query, |pass| _ = case.guest.run(pass));
+        for row in rows.iter().filter(|it| it.sink >= first_sink && it.sources[0].first < first_kept.0) {
+            let sinks = std::iter::once(row.sink..row.sink + 1);
+            assert!(read::draws_on_expired(&manifest, sinks, first_kept, &objects)?, "{row:?}");
+        }
+    }
 }

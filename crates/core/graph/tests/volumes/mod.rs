@@ -150,7 +150,8 @@ proptest! {
 #[test]
 fn a_root_or_a_volume_with_any_byte_changed_is_refused() {
     let case = Case::new(1, 2000, 3);
-    let graph = case.volume.store_as_graph(&case.objects).unwrap();
+    let graph = Root { volumes: vec![case.volume.store(&case.objects).unwrap()] };
+    let graph = graph.describe(&case.objects).unwrap();
     let open = || {
         Root::load(&graph.root, graph.root_bytes, &case.objects)?
             .open(Span::new(0, u64::MAX), &case.objects)

@@ -20,12 +20,21 @@ struct Reads {
 
 impl Totals {
     fn new(totals: u32, asked_every: u32, epochs: u64) -> Totals {
+        Totals::with_bridges(totals, asked_every, epochs, 0)
+    }
+
+    fn with_bridges(totals: u32, asked_every: u32, epochs: u64, bridged_bytes_max: u64) -> Totals {
         let mut random = StdRng::seed_from_u64(1);
         let (guest, objects) =
             (tally(MESSAGES, totals, asked_every, &mut random), InMemory::default());
         let instructions = guest.history().instructions.0;
         let cuts = (1..epochs).map(|epoch| instructions * epoch / epochs).collect();
-        let layout = Layout { block_bytes: 2 << 10, events_per_block: 256, ..Layout::default() };
+        let layout = Layout {
+            block_bytes: 2 << 10,
+            events_per_block: 256,
+            bridged_bytes_max,
+            ..Layout::default()
+        };
         let summaries = summaries(&guest, Policy::Data, &cuts);
         let manifest =
             Manifest::of([link(&summaries, (layout, 2), &mut random, &objects)]).unwrap();
@@ -40,8 +49,9 @@ impl Totals {
     /// Answers as one part, and checks the answer.
     fn read(&self, query: &Query, strategy: Strategy, memory: usize) -> Reads {
         let (metered, mut blocks) = (Metered(&self.objects, Mutex::default()), Vec::new());
-        let all = Span::new(0, u64::MAX);
-        let part = Part { positions: 0..u64::MAX, strategy, sources: all, sinks: all };
+        let (all, sinks) = (Span::new(0, u64::MAX), &self.guest.history().outputs);
+        let first = sinks[query.sinks.terms[0].events.first as usize].position.0;
+        let part = Part { positions: first..u64::MAX, strategy, sources: all, sinks: all };
         read::answer(&self.manifest, query, &part, &metered, fixed(memory), &mut blocks).unwrap();
         let expected = canonical_text(&contrail_oracle::rows(query, |it| _ = self.guest.run(it)));
         assert!(!blocks.is_empty() && sets::to_text(&blocks).unwrap() == expected.as_bytes());
@@ -88,4 +98,23 @@ fn a_window_leaves_unread_the_unions_that_take_in_none_of_its_sources() {
     let reads = run.read(&window, Strategy::Scan, 1 << 26);
     let unions = run.stored_bytes(&["lists", "lasting"]);
     assert!(reads.trips <= 12 && reads.bytes < unions / 4, "{reads:?} of {unions} bytes");
+}
+
+#[test]
+fn a_late_window_crosses_bridges_in_place_of_the_segments_before_it() {
+    let runs = [0, 100 << 10].map(|bytes| Totals::with_bridges(TALLIES, 400, 200, bytes));
+    let events = |first, last| Selector {
+        terms: vec![Term { events: Range { first, last }, ..Term::EVERYTHING }],
+    };
+    let outputs = runs[0].guest.history().outputs.len() as u64;
+    let window = Query {
+        sources: events(10_000, 12_000),
+        sinks: events(outputs - 20, outputs),
+        ..all_to_all()
+    };
+    let [plain, bridged] = runs.each_ref().map(|run| run.read(&window, Strategy::Scan, 1 << 26));
+    assert!(
+        runs[0].stored_bytes(&["bridges"]) == 0 && 2 * bridged.bytes < plain.bytes,
+        "{bridged:?}, {plain:?}"
+    );
 }

@@ -194,7 +194,7 @@ impl Compiler<'_> {
         }
         let left = self.read(left, RCX);
         match right {
-            Register::ZERO => self.apply(Opcode::Test, left, Place::Register(left)),
+            zero if zero == Register::ZERO => self.apply(Opcode::Test, left, Place::Register(left)),
             _ => self.apply(Opcode::IntoRegister(Arithmetic::Compare), left, self.place(right)),
         }
     }

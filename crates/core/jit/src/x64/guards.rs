@@ -96,9 +96,9 @@ impl Compiler<'_> {
         let base = instruction.rs1;
         match self.purpose {
             Purpose::Marking if is_store => self.mark_stores(block_end),
-            Purpose::Watching(analysis) => {
+            Purpose::Watching(liveness) => {
                 self.confine(base, offsets, is_store, block_end);
-                self.watch_accesses(analysis, block_end);
+                self.watch_accesses(liveness, block_end);
             }
             _ => self.confine(base, offsets, is_store, block_end),
         }
@@ -133,8 +133,11 @@ impl Compiler<'_> {
 
     /// Whether it is the access of a word whose term the code will find with no further check.
     fn must_be_aligned(&self, index: usize) -> bool {
-        let op = self.listing.instructions[index].op;
-        self.expects_aligned_words && (op == Op::Sw || (op == Op::Lw && self.is_result_live(index)))
+        let Instruction { op, rs1, .. } = self.listing.instructions[index];
+        // A guest that packs its records still keeps its stack aligned.
+        let is_on_stack = self.analysis.is_some() && rs1 == Register::SP;
+        (self.expects_aligned_words || is_on_stack)
+            && (op == Op::Sw || (op == Op::Lw && self.is_result_live(index)))
     }
 
     /// The offsets of this access and of the like that follow it, and the first to be aligned.

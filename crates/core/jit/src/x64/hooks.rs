@@ -14,7 +14,7 @@ use super::{
     guards::access,
     operands::{Arithmetic, Opcode, Place},
 };
-use crate::{analysis::Analysis, marks::Cache, watch};
+use crate::{liveness::Liveness, marks::Cache, watch};
 
 /// Accesses of one block from one base, which lie within 64 bytes.
 struct Group {
@@ -53,11 +53,11 @@ impl Compiler<'_> {
     }
 
     /// Stops if the present access, or one beside it, is of a watched byte. Its guard has passed.
-    pub(super) fn watch_accesses(&mut self, analysis: &Analysis, block_end: usize) {
+    pub(super) fn watch_accesses(&mut self, liveness: &Liveness, block_end: usize) {
         let listing = self.listing;
         // With a gap in a group, the code could stop again and again for a byte that nobody touches.
         let group = self.take_group(block_end, |index, is_store, leaves_gap| {
-            let [live, _] = analysis.live_after(listing, index);
+            let live = liveness.after(listing, index).all;
             !leaves_gap && (is_store || live >> listing.instructions[index].rd.index() & 1 == 1)
         });
         let Some(Group { base, offsets, is_one_access, .. }) = group else { return };

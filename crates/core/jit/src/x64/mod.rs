@@ -1,4 +1,4 @@
-//! Compiles a whole listing to x86-64, a block at a time.
+//! Compiles a listing, or some of its blocks, to x86-64, a block at a time.
 //!
 //! | host | holds |
 //! |---|---|
@@ -41,6 +41,7 @@ use std::{ops::Range, sync::Arc};
 use contrail_machine::{Instruction, Op, Register};
 use dynasmrt::{AssemblyOffset, DynamicLabel, DynasmApi, DynasmLabelApi};
 use memmap2::{Mmap, MmapMut};
+use rustc_hash::FxHashMap;
 
 use self::{
     guards::Guards,
@@ -49,7 +50,9 @@ use self::{
 use crate::{
     analysis::{Analysis, State},
     flow::Shapes,
+    growing::Coverage,
     listing::{Listing, Next},
+    liveness::Liveness,
     overlap::Overlap,
 };
 
@@ -57,12 +60,13 @@ use crate::{
 pub(crate) struct Code {
     buffer: Mmap,
     prologue: AssemblyOffset,
-    /// For each instruction that is a way in, where its code is.
-    blocks: Vec<Option<AssemblyOffset>>,
+    /// For each instruction, where the code of the block that it starts is, or else 0.
+    blocks: Vec<u32>,
+    instructions: u64,
     /// For each instruction, where an indirect jump to it goes.
     jump_table: Vec<usize>,
     kind: Kind,
-    analysis: Option<Arc<Analysis>>,
+    analysis: Option<Analysis>,
 }
 
 /// What code is to do besides running the guest.
@@ -70,8 +74,13 @@ pub(crate) enum Purpose {
     Plain,
     Marking,
     /// It leaves out the loads whose taint goes nowhere by this analysis.
-    Watching(Arc<Analysis>),
-    Logging(Arc<Analysis>, Misaligned),
+    Watching(Arc<Liveness>),
+    /// Unless it is `shaped`, every block begins with no shape assumed.
+    Logging {
+        liveness: Arc<Liveness>,
+        shaped: bool,
+        misaligned: Misaligned,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,7 +108,10 @@ struct Compiler<'a> {
     expects_aligned_words: bool,
     /// The host register of each guest register that has one.
     pinned: [Option<u8>; 32],
-    block_labels: Vec<Option<DynamicLabel>>,
+    /// The blocks that are compiled, by the indexes that they start at.
+    block_labels: FxHashMap<usize, DynamicLabel>,
+    /// For those that are called, a label at which the host's return address is dropped first.
+    callees: FxHashMap<usize, DynamicLabel>,
     /// The index of the instruction being compiled, and the label that stops before it.
     index: usize,
     stop: Option<DynamicLabel>,
@@ -111,6 +123,8 @@ struct Compiler<'a> {
 type Assembler = dynasmrt::VecAssembler<dynasmrt::x64::X64Relocation>;
 type RarePath<'a> = Box<dyn FnOnce(&mut Compiler<'a>) + 'a>;
 
+/// The guest register that has a return address, by convention.
+const LINK: usize = 1;
 const FRAME_BIAS: i32 = 128;
 const RAX: u8 = 0;
 const RCX: u8 = 1;
@@ -132,24 +146,35 @@ pub(crate) fn runs_here() -> bool {
 
 impl Code {
     /// `None` if the host will not give executable memory.
-    pub(crate) fn compile(listing: &Listing, purpose: &Purpose) -> Option<Code> {
+    pub(crate) fn compile(
+        listing: &Listing,
+        coverage: &Coverage,
+        purpose: &Purpose,
+    ) -> Option<Code> {
         assert!(runs_here());
+        let chosen = choose_blocks(listing, coverage);
         let (kind, analysis, pinnable) = match purpose {
             Purpose::Plain => (Kind::Plain, None, 9),
             Purpose::Marking => (Kind::Marking, None, 8),
             Purpose::Watching(_) => (Kind::Watching, None, 8),
-            Purpose::Logging(analysis, _) => (Kind::Logging, Some(analysis.clone()), 7),
+            Purpose::Logging { liveness, shaped, .. } => {
+                (Kind::Logging, Some(Analysis::new(listing, &chosen, liveness.clone(), *shaped)), 7)
+            }
         };
         let mut assembler = Assembler::new(0);
-        let label = |index| listing.starts_block(index).then(|| assembler.new_dynamic_label());
+        let label = |block: &Range<usize>| (block.start, assembler.new_dynamic_label());
         let mut compiler = Compiler {
-            block_labels: (0..listing.len()).map(label).collect(),
+            block_labels: chosen.iter().map(label).collect(),
+            callees: FxHashMap::default(),
             assembler,
             listing,
             purpose,
-            analysis: analysis.as_deref(),
-            expects_aligned_words: matches!(purpose, Purpose::Logging(_, Misaligned::Stops)),
-            pinned: pin_registers(listing, &PINNABLE[..pinnable]),
+            analysis: analysis.as_ref(),
+            expects_aligned_words: matches!(
+                purpose,
+                Purpose::Logging { misaligned: Misaligned::Stops, .. }
+            ),
+            pinned: pin_registers(listing, &chosen, &PINNABLE[..pinnable]),
             index: 0,
             stop: None,
             guards: Guards::default(),
@@ -157,19 +182,25 @@ impl Code {
             rare_paths: Vec::new(),
         };
         let (prologue, unknown_jump) = compiler.entry_and_exits();
-        let mut blocks = vec![None; listing.len()];
-        for block in listing.blocks() {
-            blocks[block.start] =
-                listing.is_way_in(block.start).then(|| compiler.assembler.offset());
-            compiler.block(block);
+        let mut blocks = vec![0; listing.len()];
+        for callee in Vec::from_iter(chosen.iter().filter_map(|it| compiler.callee(it.end - 1))) {
+            let label = compiler.assembler.new_dynamic_label();
+            compiler.callees.insert(callee, label);
+        }
+        for block in &chosen {
+            compiler.entry_for_calls(block.start);
+            blocks[block.start] = compiler.assembler.offset().0.try_into().ok()?;
+            compiler.block(block.clone());
         }
         let buffer = compiler.finish()?;
-        let destination = |(index, block): (usize, &Option<AssemblyOffset>)| {
-            let is_open = analysis.is_none() || listing.is_open(index);
-            buffer.as_ptr() as usize + block.filter(|_| is_open).unwrap_or(unknown_jump).0
-        };
-        let jump_table = blocks.iter().enumerate().map(destination).collect();
-        Some(Code { buffer, prologue, blocks, jump_table, kind, analysis })
+        let mut jump_table = vec![buffer.as_ptr() as usize + unknown_jump.0; listing.len()];
+        for &Range { start, .. } in &chosen {
+            if listing.is_way_in(start) && (analysis.is_none() || listing.is_open(start)) {
+                jump_table[start] = buffer.as_ptr() as usize + blocks[start] as usize;
+            }
+        }
+        let instructions = chosen.iter().map(|block| block.len() as u64).sum();
+        Some(Code { buffer, prologue, blocks, instructions, jump_table, kind, analysis })
     }
 
     pub(crate) fn kind(&self) -> Kind {
@@ -184,8 +215,19 @@ impl Code {
         &self.buffer[self.prologue.0]
     }
 
+    /// It must be a way in.
     pub(crate) fn block(&self, index: usize) -> *const u8 {
-        &self.buffer[self.blocks[index].expect("a way in").0]
+        assert!(self.has_block(index));
+        &self.buffer[self.blocks[index] as usize]
+    }
+
+    pub(crate) fn has_block(&self, index: usize) -> bool {
+        self.blocks[index] != 0
+    }
+
+    /// How many were compiled.
+    pub(crate) fn instructions(&self) -> u64 {
+        self.instructions
     }
 
     pub(crate) fn jump_table(&self) -> &[usize] {
@@ -194,8 +236,18 @@ impl Code {
 }
 
 impl<'a> Compiler<'a> {
+    fn entry_for_calls(&mut self, start: usize) {
+        let Some(&entry) = self.callees.get(&start) else { return };
+        let is_fallen_into =
+            start > 0 && matches!(self.listing.next(start - 1), Next::Onward | Next::Branch(_));
+        if is_fallen_into {
+            emit!(self; push rax);
+        }
+        emit!(self; =>entry; add rsp, 8);
+    }
+
     fn block(&mut self, block: Range<usize>) {
-        let label = self.block_labels[block.start].expect("the start of a block");
+        let label = self.block_labels[&block.start];
         if self.listing.is_way_in(block.start) {
             (self.guards, self.overlap) = Default::default();
         }
@@ -232,36 +284,67 @@ impl<'a> Compiler<'a> {
             }
             Next::Jump(target) => {
                 self.set_constant(instruction.rd, onward);
-                return self.jump(shapes, target);
+                return match self.callee(self.index).and_then(|it| self.callees.get(&it)) {
+                    Some(&entry) => {
+                        self.widen(shapes, self.block_at(target).expect("it is compiled").1);
+                        emit!(self; call =>entry);
+                    }
+                    None => self.jump(shapes, target),
+                };
             }
             Next::Anywhere => {
                 self.widen(shapes, &State::ANY);
                 self.address_into(RAX, instruction.rs1, instruction.immediate as i32);
                 self.set_constant(instruction.rd, onward);
-                return emit!(self
+                emit!(self
                     ; and eax, -2
                     ; lea ecx, [rax + self.listing.start.wrapping_neg() as i32]
                     ; ror ecx, 2
                     ; cmp ecx, self.listing.len() as i32
                     ; jae ->unknown_jump
                     ; mov rdx, [rbp + field!(jump_table)]
-                    ; jmp QWORD [rdx + rcx * 8]
                 );
+                return self.jump_by_table(instruction);
             }
             Next::Onward | Next::Nowhere => {}
         }
         match self.block_at(onward) {
             // That block's code comes next.
-            Some((_, state)) => self.widen(shapes, state),
-            None => self.jump(shapes, onward),
+            Some((index, state)) if self.block_labels.contains_key(&index) => {
+                self.widen(shapes, state)
+            }
+            _ => self.jump(shapes, onward),
         }
+    }
+
+    /// The host foresees where a `ret` goes from the `call`s before it, and the block that a guest's call returns to
+    /// comes next. Nothing relies on that: the host's stack keeps no return address.
+    fn jump_by_table(&mut self, instruction: &Instruction) {
+        if instruction.rd.index() == LINK {
+            let onward = self.rarely(|this| emit!(this; add rsp, 8; jmp QWORD [rdx + rcx * 8]));
+            emit!(self; call =>onward);
+        } else if instruction.rs1.index() == LINK {
+            emit!(self; push QWORD [rdx + rcx * 8]; ret);
+        } else {
+            emit!(self; jmp QWORD [rdx + rcx * 8]);
+        }
+    }
+
+    /// The compiled block that the instruction at `index` calls, if it is a direct call.
+    fn callee(&self, index: usize) -> Option<usize> {
+        let Next::Jump(target) = self.listing.next(index) else { return None };
+        let callee = self.listing.index_of(target).filter(|it| self.block_labels.contains_key(it));
+        callee.filter(|_| self.listing.instructions[index].rd.index() == LINK)
     }
 
     fn jump(&mut self, shapes: &Shapes, target: u32) {
         let block = self.block_at(target);
         self.widen(shapes, block.map_or(&State::ANY, |(_, state)| state));
         match block {
-            Some((label, _)) => emit!(self; jmp =>label),
+            Some((index, _)) => {
+                let label = self.label_of(index);
+                emit!(self; jmp =>label);
+            }
             None => emit!(self; mov eax, target as i32; jmp ->unknown_jump),
         }
     }
@@ -270,15 +353,24 @@ impl<'a> Compiler<'a> {
     fn edge(&mut self, shapes: &Shapes, target: u32) -> DynamicLabel {
         let shapes = *shapes;
         match self.block_at(target) {
-            Some((label, state)) if self.narrower(&shapes, state).next().is_none() => label,
+            Some((index, state)) if self.narrower(&shapes, state).next().is_none() => {
+                self.label_of(index)
+            }
             _ => self.rarely(move |compiler| compiler.jump(&shapes, target)),
         }
     }
 
-    fn block_at(&self, address: u32) -> Option<(DynamicLabel, &'a State)> {
-        let index = self.listing.index_of(address)?;
+    fn block_at(&self, address: u32) -> Option<(usize, &'a State)> {
+        let index = self.listing.index_of(address).filter(|&it| self.listing.starts_block(it))?;
         let state = self.analysis.map_or(&State::ANY, |analysis| analysis.before(index));
-        Some((self.block_labels[index]?, state))
+        Some((index, state))
+    }
+
+    /// That of a block's code, or else one that hands the block to the interpreter.
+    fn label_of(&mut self, index: usize) -> DynamicLabel {
+        let (pc, label) = (self.listing.address_of(index), self.block_labels.get(&index).copied());
+        label
+            .unwrap_or_else(|| self.rarely(move |this| emit!(this; mov eax, pc as i32; jmp ->stop)))
     }
 
     /// A label that hands the present instruction to the interpreter.
@@ -328,10 +420,21 @@ impl<'a> Compiler<'a> {
         match self.purpose {
             Purpose::Plain => {}
             Purpose::Marking | Purpose::Watching(_) => self.hook_routine(),
-            Purpose::Logging(..) => self.logging_routines(),
+            Purpose::Logging { .. } => self.logging_routines(),
         }
         executable(&self.assembler.finalize().ok()?)
     }
+}
+
+/// A block that is no way in relies on the one before it, and so is compiled only after that.
+fn choose_blocks(listing: &Listing, coverage: &Coverage) -> Vec<Range<usize>> {
+    let mut chosen = Vec::<Range<usize>>::new();
+    for block in listing.blocks().filter(|block| coverage.includes(block.start)) {
+        if listing.is_way_in(block.start) || chosen.last().is_some_and(|it| it.end == block.start) {
+            chosen.push(block);
+        }
+    }
+    chosen
 }
 
 fn executable(code: &[u8]) -> Option<Mmap> {
@@ -341,7 +444,7 @@ fn executable(code: &[u8]) -> Option<Mmap> {
 }
 
 /// Gives the host registers to the guest's most used, counting a use in a short loop for more.
-fn pin_registers(listing: &Listing, hosts: &[u8]) -> [Option<u8>; 32] {
+fn pin_registers(listing: &Listing, blocks: &[Range<usize>], hosts: &[u8]) -> [Option<u8>; 32] {
     const SHORT_LOOP: usize = 200;
     let mut uses = [0_u64; 32];
     let mut count = |instructions: &[Instruction], weight: u64| {
@@ -349,8 +452,9 @@ fn pin_registers(listing: &Listing, hosts: &[u8]) -> [Option<u8>; 32] {
             uses[register.index()] += weight;
         }
     };
-    count(&listing.instructions, 1);
-    for index in 0..listing.len() {
+    for block in blocks {
+        count(&listing.instructions[block.clone()], 1);
+        let index = block.end - 1;
         if let Next::Branch(target) = listing.next(index)
             && let Some(top) =
                 listing.index_of(target).filter(|&top| top <= index && index - top < SHORT_LOOP)

@@ -29,7 +29,7 @@ impl Compiler<'_> {
         let after = shapes_after(shapes, rd, &flow);
         let is_live = self.is_result_live(self.index);
         let operand = |register: Register| Operand::of(register.index(), shapes);
-        let exact = Flow::of(instruction, analysis.policy);
+        let exact = Flow::of(instruction, analysis.liveness.policy);
         let before = analysis.before(self.index);
         let result = match self.overlap.simplify(instruction.rd, exact, flow, before) {
             Flow::Store { width, value, address } => {
@@ -70,7 +70,7 @@ impl Compiler<'_> {
 
     pub(super) fn is_result_live(&self, index: usize) -> bool {
         let rd = self.listing.instructions[index].rd.index();
-        self.analysis.is_some_and(|all| all.live_after(self.listing, index)[0] >> rd & 1 == 1)
+        self.analysis.is_some_and(|it| it.liveness.after(self.listing, index).all >> rd & 1 == 1)
     }
 
     /// Gives each register the term that `state` expects, where its shape kept another or none.
@@ -212,24 +212,28 @@ impl Compiler<'_> {
             LoadAddress::Always(base) => {
                 return self.add_whole(Operand::of(base.index(), shapes), is_uniform);
             }
-            LoadAddress::IfReadOnly(base) => Operand::of(base.index(), shapes),
+            LoadAddress::IfInTable(base) => Operand::of(base.index(), shapes),
         };
         if base.shape == Shape::CLEAN {
             return;
         }
-        // Constants usually lie below all data, so one comparison settles most loads.
+        // Tables usually lie below all other data, so one comparison settles most loads.
         let [is_low, done] = self.detour(move |this| {
+            if !this.listing.writable_tables.is_empty() {
+                emit!(this; call ->is_in_table; jc >followed);
+            }
             emit!(this
                 ; shr ecx, PAGE_SIZE.ilog2() as i8
                 ; add rcx, [rbp + field!(memory.states)]
                 ; cmp BYTE [rcx], RawMemory::READ_ONLY as i8
                 ; jne >writable
+                ; followed:
             );
             this.add_whole(base, is_uniform);
             emit!(this; writable:);
         });
         self.address_into(RCX, instruction.rs1, instruction.immediate as i32);
-        emit!(self; cmp ecx, self.listing.read_only_end as i32; jb =>is_low; =>done);
+        emit!(self; cmp ecx, self.listing.tables_end as i32; jb =>is_low; =>done);
     }
 
     /// Each lane of `eax` gets its union with all of a register's.

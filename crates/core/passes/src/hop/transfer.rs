@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Sweeping from one run costs at least as much as merging this many.
-const SWEEP_COST_IN_RUNS: usize = 16;
+const SWEEP_COST_IN_RUNS: usize = 48;
 /// Sets with more leaves than this in all are dearer to compare than to sweep.
 const LEAVES_COMPARED_MAX: usize = 4096;
 /// A label is common if at least one seed in this many has it.
@@ -41,23 +41,32 @@ impl Hop<'_> {
         sets: &SetTable,
         visited: Option<&Visited>,
     ) -> Vec<Addition> {
-        if visited.is_some() || self.parts_for(&seeds) == 1 {
-            return self.sweep_in_parts(&seeds, sets, Sharing { visited, ..Sharing::ALONE });
+        if visited.is_some() || self.parts_for(seeds.len()) == 1 {
+            return self.sweep_in_parts(&[(&seeds, Sharing { visited, ..Sharing::ALONE })], sets);
         }
         let (mut cache, mut made) = (UnionCache::default(), Vec::new());
         let mut includes = |label: Label, other: Label| cache.includes(&sets[label], &sets[other]);
-        let mut swept: Vec<(Label, Visited)> = Vec::new();
-        for label in common_labels(&seeds, sets) {
-            let own: Vec<Run> = seeds.extract_if(.., |seed| seed.label == label).collect();
-            let greater = swept.iter().filter(|(other, _)| includes(*other, label));
-            let (covered, visited) =
-                (&Vec::from_iter(greater.map(|one| &one.1))[..], self.nothing_visited());
+        let (mut swept, mut waiting) =
+            (Vec::<(Label, Visited)>::new(), common_labels(&seeds, sets));
+        while !waiting.is_empty() {
+            // Those that no other waiting label includes have nothing to wait for, and share the threads.
+            let is_free =
+                |&index: &usize| !waiting[..index].iter().any(|it| includes(*it, waiting[index]));
+            let free =
+                Vec::from_iter((0..waiting.len()).filter(is_free).map(|index| waiting[index]));
+            waiting.retain(|label| !free.contains(label));
+            let sweeps = Vec::from_iter(free.into_iter().map(|label| {
+                let greater = swept.iter().filter(|(other, _)| includes(*other, label));
+                let own = Vec::from_iter(seeds.extract_if(.., |seed| seed.label == label));
+                (label, self.nothing_visited(), own, Vec::from_iter(greater.map(|one| &one.1)))
+            }));
             made.extend(self.sweep_in_parts(
-                &own,
+                &Vec::from_iter(sweeps.iter().map(|(_, visited, own, covered)| {
+                    (&own[..], Sharing { covered, visited: Some(visited), repetition: None })
+                })),
                 sets,
-                Sharing { covered, visited: Some(&visited), repetition: None },
             ));
-            swept.push((label, visited));
+            swept.extend(Vec::from_iter(sweeps.into_iter().map(|sweep| (sweep.0, sweep.1))));
         }
         for (label, visited) in &swept {
             let mut known = FxHashMap::default();
@@ -74,8 +83,8 @@ impl Hop<'_> {
     /// For seeds with any labels.
     fn sweep_mixed(&self, seeds: &[Run], sets: &SetTable, covered: &[&Visited]) -> Vec<Addition> {
         let (alone, repetition) = (Sharing { covered, ..Sharing::ALONE }, Repetition::default());
-        let made =
-            self.sweep_in_parts(seeds, sets, Sharing { repetition: Some(&repetition), ..alone });
+        let made = self
+            .sweep_in_parts(&[(seeds, Sharing { repetition: Some(&repetition), ..alone })], sets);
         if repetition.is_excessive() {
             drop(made);
             return vec![self.sweep_across(seeds, sets, alone)];
@@ -83,21 +92,22 @@ impl Hop<'_> {
         made
     }
 
-    fn sweep_in_parts(
-        &self,
-        seeds: &[Run],
-        sets: &SetTable,
-        sharing: Sharing<'_>,
-    ) -> Vec<Addition> {
-        let threads = self.parts_for(seeds);
-        let parts = seeds.chunks(seeds.len().div_ceil(threads).max(1));
-        map(self.context.helpers, threads, parts, |seeds| self.sweep_across(seeds, sets, sharing))
+    /// Each sweep gets its share of the parts.
+    fn sweep_in_parts(&self, sweeps: &[(&[Run], Sharing<'_>)], sets: &SetTable) -> Vec<Addition> {
+        let count: usize = sweeps.iter().map(|(seeds, _)| seeds.len()).sum();
+        let threads = self.parts_for(count);
+        let parts = sweeps.iter().flat_map(|&(seeds, sharing)| {
+            let parts = (seeds.len() * threads + count / 2).checked_div(count).unwrap_or(0).max(1);
+            seeds.chunks(seeds.len().div_ceil(parts).max(1)).map(move |seeds| (seeds, sharing))
+        });
+        let sweep = |(seeds, sharing)| self.sweep_across(seeds, sets, sharing);
+        map(self.context.helpers, threads, parts, sweep)
     }
 
-    fn parts_for(&self, seeds: &[Run]) -> usize {
+    fn parts_for(&self, seeds: usize) -> usize {
         // In a deep graph, a few seeds lead to many vertices.
         let depth = self.summary.reach.vertex_count() / self.near_side().by_place().len().max(1);
-        self.context.helpers.parts_for(seeds.len() * depth.max(SWEEP_COST_IN_RUNS))
+        self.context.helpers.parts_for(seeds * depth.max(SWEEP_COST_IN_RUNS))
     }
 }
 

@@ -25,7 +25,9 @@ pub(super) fn write(lists: &[&[Run]], renamed: &[Label]) -> Vec<u8> {
     let (mut shapes, mut end, mut next_label): (Shapes, _, _) = ([[0; 2]; _], 0, 1_u32);
     let mut codes = shape_codes.iter_mut().zip(&mut label_codes);
     for runs in lists {
-        for (run, (shape_code, label_code)) in runs.iter().zip(&mut codes) {
+        for (run, (shape_code, label_code)) in
+            runs.iter().filter(|run| !run.is_hole()).zip(&mut codes)
+        {
             let shape = [run.start - std::mem::replace(&mut end, run.end), run.end - run.start];
             *shape_code = slot(shape);
             if std::mem::replace(&mut shapes[usize::from(*shape_code)], shape) != shape {
@@ -40,7 +42,8 @@ pub(super) fn write(lists: &[&[Run]], renamed: &[Label]) -> Vec<u8> {
             next_label = next_label.max(label + 1);
         }
     }
-    varint::join([&shape_codes, &label_codes, &numbers])
+    let count = count - codes.len();
+    varint::join([&shape_codes[..count], &label_codes[..count], &numbers])
 }
 
 /// Also returns one more than the greatest label. No run is empty or has [`Label::NONE`].

@@ -79,7 +79,8 @@ struct Work {
     strand: Strand,
     /// Counted in the direction of the pass.
     first_epoch: usize,
-    seeds: Vec<Seed>,
+    /// For that epoch and the next ones.
+    seeds: Vec<Vec<Seed>>,
 }
 
 pub const STRANDS_MAX: usize = 4096;
@@ -168,17 +169,17 @@ impl Sweeper {
         work: Work,
         epochs: &[&Blocks],
     ) -> Result<(Strand, Vec<Vec<u8>>), Error> {
-        let (Work { mut strand, first_epoch, mut seeds }, idle) =
+        let (Work { mut strand, first_epoch, seeds }, idle) =
             (work, self.idle.lock().expect(SOUND).pop());
         let mut bitmap = idle.map_or_else(Bitmap::new, Ok).map_err(|_| Error::OutOfMemory)?;
         bitmap.fill(&strand.places).ok_or(Error::Malformed)?;
         let mut reached = vec![Vec::new(); first_epoch];
-        for blocks in &epochs[first_epoch..] {
+        for (index, blocks) in epochs[first_epoch..].iter().enumerate() {
+            let seeds = seeds.get(index).map_or(&[][..], Vec::as_slice);
             reached.push(match pass.is_forward() {
-                true => bitmap.sweep_forward(blocks, &seeds),
-                false => bitmap.sweep_backward(blocks, &seeds),
+                true => bitmap.sweep_forward(blocks, seeds),
+                false => bitmap.sweep_backward(blocks, seeds),
             });
-            seeds.clear();
         }
         strand.places = bitmap.take();
         self.idle.lock().expect(SOUND).push(bitmap);
@@ -263,22 +264,30 @@ fn add_seeds(
     } else {
         Side::sinks(context.query, &blocks.output_events)
     };
-    let first_new = works.len();
+    let are_alike = context.query.ends;
+    let first_new = if are_alike { 0 } else { works.len() };
     side.for_each_selected(context.seeds, |event, stretches| {
         for stretch in stretches {
-            let step = if side.grain == Grain::Byte { 1 } else { stretch.end - stretch.start };
+            let is_by_byte = side.grain == Grain::Byte && !are_alike;
+            let step = if is_by_byte { 1 } else { stretch.end - stretch.start };
             for start in (stretch.start..stretch.end).step_by(step as usize) {
                 if works.len() > STRANDS_MAX {
                     return;
                 }
-                let ids = vec![side.ids(event, start..start + step)];
+                let ids = vec![if are_alike {
+                    Range::only(0)
+                } else {
+                    side.ids(event, start..start + step)
+                }];
                 if works[first_new..].last().is_none_or(|last| last.strand.ids != ids) {
                     let strand = Strand { ids, places: Vec::new() };
                     works.push(Work { strand, first_epoch: epoch, seeds: Vec::new() });
                 }
                 let seeds =
                     places::words_of(start..start + step).map(|(word, bits)| Seed { word, bits });
-                works.last_mut().expect("there is one now").seeds.extend(seeds);
+                let work = works.last_mut().expect("there is one now");
+                work.seeds.resize_with(epoch - work.first_epoch + 1, Vec::new);
+                work.seeds[epoch - work.first_epoch].extend(seeds);
             }
         }
     });

@@ -1,10 +1,11 @@
-//! Blobs that a link keeps in the store, so that they outlast their workers.
+//! Copies of a link's bundles in the store, which outlast their workers.
 //!
-//! They lie in the graph's folder under the hash of their bytes, in pieces, and are swept away with
-//! all else that the published graph does not need.
+//! They lie in the graph's folder under the hash of their bytes, and are swept away with all else that the published
+//! graph does not need. Some stores fetch megabytes for any range of an object. So each item has objects of its own,
+//! which its reader takes whole, and one more small object has the bundle's offsets.
 //!
-//! An item's checksum does not say whose item it is. So the stored bytes are masked with their blob's hash, and
-//! those of another blob in their place come out as damage.
+//! An item's checksum does not say whose item it is. So the stored bytes are masked with their bundle's hash, and
+//! those of another bundle in their place come out as damage.
 
 use std::ops::Range;
 
@@ -12,21 +13,29 @@ use bytes::Bytes;
 use contrail_graph::{Error, Objects, Read};
 use contrail_scheduler::{Saved, bundle};
 
-/// Each piece passes through the front's memory, and is one object.
-const PIECE_BYTES: u64 = 4 << 20;
+/// An item is stored in pieces, each of which a node fetches with one request.
+const PIECE_BYTES: usize = 2 << 20;
 
 /// Within the graph's folder.
 pub const SAVED_FOLDER: &str = "unfinished";
 
-pub(crate) fn write(content: &[u8], objects: &dyn Objects) -> Result<Saved, Error> {
-    let saved = Saved { bytes: content.len() as u64, hash: hash(content) };
-    for (number, piece) in (0..).zip(content.chunks(PIECE_BYTES as usize)) {
-        objects.put(&name(saved, number), mask(saved, number * PIECE_BYTES, piece.to_vec()))?;
-    }
+pub(crate) fn write(bundle: &Bytes, objects: &dyn Objects) -> Result<Saved, Error> {
+    let saved = Saved { bytes: bundle.len() as u64, hash: hash(bundle) };
+    // The first item begins where the offsets end.
+    let first = bundle.first_chunk().map(|offset| u64::from_le_bytes(*offset) as usize);
+    let offsets = first.and_then(|end| bundle.get(..end)).ok_or_else(|| damaged(saved))?;
+    let indexes = (0..).take_while(|&it| bundle::bounds_offset(it + 1) < offsets.len() as u64);
+    let items = indexes.map(|index| bundle::cut(bundle, index)).collect::<Option<Vec<_>>>();
+    let items = items.ok_or_else(|| damaged(saved))?;
+    let pieces = (0..).zip(&items).flat_map(|(index, item)| {
+        (0..).zip(item.chunks(PIECE_BYTES)).map(move |(piece, it)| (name(saved, index, piece), it))
+    });
+    let all = pieces.chain([(name_of_offsets(saved), offsets)]);
+    objects.put_all(&mut all.map(|(name, bytes)| (name, mask(saved, 0, bytes.to_vec()))))?;
     Ok(saved)
 }
 
-/// For bytes from `offset` on. Masking them again undoes it.
+/// For an object's bytes from `offset` on. Masking them again undoes it.
 fn mask(saved: Saved, offset: u64, mut bytes: Vec<u8>) -> Vec<u8> {
     let mut mask = saved.hash.to_le_bytes();
     mask.rotate_left(offset as usize % size_of::<u128>());
@@ -36,68 +45,53 @@ fn mask(saved: Saved, offset: u64, mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-fn name(saved: Saved, piece: u64) -> String {
-    format!("{SAVED_FOLDER}/{:032x}-{piece}", saved.hash)
+fn name(saved: Saved, item: u32, piece: usize) -> String {
+    format!("{}-{item}-{piece}", name_of_offsets(saved))
 }
 
-fn reads_of(saved: Saved, range: Range<u64>) -> impl Iterator<Item = Read> {
-    (range.start / PIECE_BYTES..range.end.div_ceil(PIECE_BYTES)).map(move |piece| {
-        let first = piece * PIECE_BYTES;
-        let (start, end) = (range.start.max(first), range.end.min(first + PIECE_BYTES));
-        let (offset, len) = (start - first, (end - start) as u32);
-        Read { name: name(saved, piece), offset, len, is_shared: false }
-    })
+fn name_of_offsets(saved: Saved) -> String {
+    format!("{SAVED_FOLDER}/{:032x}", saved.hash)
 }
 
 fn damaged(saved: Saved) -> Error {
-    Error::Damaged(format!("{} or a later piece is not as it was saved", name(saved, 0)))
+    Error::Damaged(format!("{} or one of its items is not as it was saved", name_of_offsets(saved)))
 }
 
-/// Each of these blobs whole, or one item of it, checked. It takes two rounds of requests, however many they are.
-pub(crate) fn read(
-    wanted: &[(Saved, Option<u32>)],
-    objects: &dyn Objects,
-) -> Result<Vec<Bytes>, Error> {
-    let bounds_of = |&(saved, item): &(Saved, Option<u32>)| {
-        let start = bundle::bounds_offset(item?);
-        Some((saved, start..start + size_of::<bundle::Bounds>() as u64))
+/// One item of each of these bundles, checked. It takes two rounds of requests, however many they are.
+pub(crate) fn read(wanted: &[(Saved, u32)], objects: &dyn Objects) -> Result<Vec<Bytes>, Error> {
+    if wanted.is_empty() {
+        return Ok(Vec::new());
+    }
+    let bounds_of = |&(saved, item): &(Saved, u32)| {
+        let (offset, len) = (bundle::bounds_offset(item), size_of::<bundle::Bounds>() as u32);
+        Read { name: name_of_offsets(saved), offset, len, is_shared: false }
     };
-    let mut bounds =
-        read_ranges(wanted.iter().filter_map(bounds_of).collect(), objects)?.into_iter();
-    let range_of = |&(saved, item): &(Saved, Option<u32>)| {
-        let Some(bounds) = item.and_then(|_| bounds.next()) else { return (saved, 0..saved.bytes) };
+    let bounds = objects.get(&Vec::from_iter(wanted.iter().map(bounds_of)))?;
+    let (mut reads, mut counts) = (Vec::new(), Vec::new());
+    for (&(saved, item), bounds) in wanted.iter().zip(bounds) {
+        let bounds = mask(saved, bundle::bounds_offset(item), bounds.to_vec());
         let offsets = bounds.as_chunks().0.first_chunk().expect("it is as long as was asked");
-        (saved, bundle::range(*offsets))
-    };
-    let contents = read_ranges(wanted.iter().map(range_of).collect(), objects)?;
-    let check = |(&(saved, item), content): (&(Saved, Option<u32>), Bytes)| {
-        let sound = match item {
-            Some(index) => bundle::check(&content, index),
-            None => (hash(&content) == saved.hash).then_some(content),
-        };
-        sound.ok_or_else(|| damaged(saved))
-    };
-    wanted.iter().zip(contents).map(check).collect()
-}
-
-fn read_ranges(
-    ranges: Vec<(Saved, Range<u64>)>,
-    objects: &dyn Objects,
-) -> Result<Vec<Bytes>, Error> {
-    let (mut reads, mut layouts) = (Vec::new(), Vec::new());
-    for (saved, range) in ranges {
-        if range.is_empty() || range.end > saved.bytes {
+        let Range { start, end } = bundle::range(*offsets);
+        if end <= start || end > saved.bytes {
             return Err(damaged(saved));
         }
-        let (before, offset) = (reads.len(), range.start);
-        reads.extend(reads_of(saved, range));
-        layouts.push((saved, offset, reads.len() - before));
+        let lengths =
+            (start..end).step_by(PIECE_BYTES).map(|at| (end - at).min(PIECE_BYTES as u64));
+        let before = reads.len();
+        reads.extend(lengths.enumerate().map(|(piece, len)| Read {
+            name: name(saved, item, piece),
+            offset: 0,
+            len: len as u32,
+            is_shared: false,
+        }));
+        counts.push(reads.len() - before);
     }
-    let mut pieces = if reads.is_empty() { Vec::new() } else { objects.get(&reads)? }.into_iter();
-    let join = |(saved, offset, count): (Saved, u64, usize)| {
-        Bytes::from(mask(saved, offset, Vec::from_iter(pieces.by_ref().take(count)).concat()))
+    let mut pieces = objects.get(&reads)?.into_iter();
+    let check = |(&(saved, item), count): (&(Saved, u32), usize)| {
+        let content = mask(saved, 0, Vec::from_iter(pieces.by_ref().take(count)).concat());
+        bundle::check(&content.into(), item).ok_or_else(|| damaged(saved))
     };
-    Ok(layouts.into_iter().map(join).collect())
+    wanted.iter().zip(counts).map(check).collect()
 }
 
 /// It names objects, so a guest must not be able to make two alike.
@@ -113,27 +107,28 @@ mod tests {
 
     #[test]
     fn items_are_read_across_pieces_and_damage_is_found() {
-        let items = [vec![1; PIECE_BYTES as usize - 100], vec![], vec![2; 200], vec![3; 5]];
-        let (content, objects) = (bundle::pack(&items), InMemory::default());
-        let saved = write(&content, &objects).unwrap();
-        let wanted = [Some(2), None, Some(1), Some(3)].map(|item| (saved, item));
-        let expected = [&items[2], &content, &items[1], &items[3]];
+        let items = [vec![1; PIECE_BYTES + 100], vec![], vec![2; 200], vec![3; 5]];
+        let objects = InMemory::default();
+        let saved = write(&bundle::pack(&items).into(), &objects).unwrap();
+        let wanted = [2, 0, 1, 3].map(|item| (saved, item));
+        let expected = [&items[2], &items[0], &items[1], &items[3]];
         assert!(read(&wanted, &objects).unwrap().iter().eq(expected));
 
-        let zeros = vec![0; content.len() - PIECE_BYTES as usize];
-        objects.put(&name(saved, 1), zeros).unwrap();
-        for item in [None, Some(2), Some(3), Some(4)] {
-            assert!(matches!(read(&[(saved, item)], &objects), Err(Error::Damaged(_))), "{item:?}");
-        }
+        let is_damaged = |item| matches!(read(&[(saved, item)], &objects), Err(Error::Damaged(_)));
+        objects.put(&name(saved, 0, 1), vec![0; 200]).unwrap();
+        objects.contents().remove(&name(saved, 2, 0));
+        assert_eq!([0, 1, 2, 3, 4].map(is_damaged), [true, false, true, false, true]);
+        objects.put(&name_of_offsets(saved), vec![0; 40]).unwrap();
+        assert!(is_damaged(1));
     }
 
     #[test]
     fn a_saved_item_of_another_bundle_counts_as_damage() {
         let objects = InMemory::default();
-        let save = |byte| write(&bundle::pack(&[vec![byte; 9]]), &objects).unwrap();
+        let save = |byte| write(&bundle::pack(&[vec![byte; 9]]).into(), &objects).unwrap();
         let [own, other] = [1, 2].map(save);
-        let foreign = objects.get(&Vec::from_iter(reads_of(other, 0..other.bytes))).unwrap();
-        objects.put(&name(own, 0), foreign.concat()).unwrap();
-        assert!(matches!(read(&[(own, Some(0))], &objects), Err(Error::Damaged(_))));
+        let foreign = objects.contents()[&name(other, 0, 0)].to_vec();
+        objects.put(&name(own, 0, 0), foreign).unwrap();
+        assert!(matches!(read(&[(own, 0)], &objects), Err(Error::Damaged(_))));
     }
 }

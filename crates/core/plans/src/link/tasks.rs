@@ -2,14 +2,18 @@
 
 use contrail_graph::{
     StoredGraph,
-    link::{self, FinishStep},
+    link::{FinishStep, Layout, Wave, WaveKind},
 };
 use contrail_scheduler::bundle;
 use serde::{Deserialize, Serialize};
 
-use super::saved;
+use super::{
+    exchange::{Groups, gather, parcel, parts_of},
+    saved,
+    steps::{WaveStep, finish_for},
+};
 use crate::{
-    EpochInput, Host, Job, OutputKind, Stage, Work, WorkError,
+    Host, Job, Method, OutputKind, Work, WorkError, encode,
     execute::{malformed, open, open_all, slices},
 };
 
@@ -27,29 +31,28 @@ pub enum LinkOutcome {
     },
 }
 
-type Emit<'a> = &'a dyn Fn(OutputKind, &[u8]) -> Result<(), WorkError>;
-
 pub(crate) fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), WorkError> {
-    let emit = |kind: OutputKind, bytes: &[u8]| {
-        match work.saves() && bytes.len() > host.inline_bytes_max(kind) {
-            true => host.emit_saved(kind, saved::write(bytes, host.objects())?),
-            false => host.emit(kind, bytes)?,
-        }
-        Ok(())
-    };
     match work {
-        Work::Epochs { stage, epochs, carried: Some(carried), .. } => {
-            scan(job, *stage, epochs, &open(carried, host)?, &emit, host)
+        Work::Epochs { epochs, .. } => epochs.iter().try_for_each(|epoch| {
+            let summary = epoch.open_summary(host)?;
+            let mut shares = Layout::default().prepare_for_shards(&summary, job.shards())?;
+            drop(summary);
+            let prepared = shares.pop().ok_or_else(malformed)?;
+            Ok(host.emit(OutputKind::Result, &bundle::pack(&[parcel(&shares), prepared]))?)
+        }),
+        Work::Wave { wave, instructions, step, inputs, .. } => {
+            let inputs = open_all(inputs, host)?;
+            let task = WaveTask { job, wave, instructions: *instructions, host };
+            let output = task.run(*step, &slices(&inputs))?;
+            Ok(step.output(wave.kind).map_or(Ok(()), |kind| host.emit(kind, &output))?)
         }
-        Work::Epochs { stage, epochs, .. } => {
-            epochs.iter().try_for_each(|epoch| map(job, *stage, epoch, &emit, host))
+        Work::Copy { files } => {
+            files.iter().try_for_each(|file| Ok(host.emit(OutputKind::Result, &open(file, host)?)?))
         }
-        Work::Save { files } => {
-            files.iter().try_for_each(|file| emit(OutputKind::Result, &open(file, host)?))
-        }
-        Work::Finish { step, inputs, .. } => {
-            finish(job, *step, &slices(&open_all(inputs, host)?), &emit, host)
-        }
+        Work::Save { files } => files.iter().try_for_each(|file| {
+            host.emit_saved(saved::write(&open(file, host)?, host.objects())?);
+            Ok(())
+        }),
         Work::GiveUp { reason } => {
             Ok(host.publish(LinkOutcome::TooLarge { reason: reason.clone() })?)
         }
@@ -57,123 +60,106 @@ pub(crate) fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), Wor
     }
 }
 
-/// A stage that needs no neighbour.
-fn map(
-    job: &Job,
-    stage: Stage,
-    epoch: &EpochInput,
-    emit: Emit<'_>,
-    host: &dyn Host,
-) -> Result<(), WorkError> {
-    let inputs = open_all(&epoch.blobs, host)?;
-    let summary = || epoch.open_summary(host);
-    let result = match (stage, &slices(&inputs)[..]) {
-        (Stage::Extract, []) => {
-            let naming = link::Naming::under(job.series.policy);
-            bundle::pack(&link::extract(&summary()?, job.shards(), naming))
-        }
-        (Stage::GatherMarks, marks) => bundle::pack(&link::gather_marks(&summary()?, marks)?),
-        (Stage::DropDead, [gathered, chained]) => {
-            bundle::pack(&link::prune(&summary()?, [gathered, chained], job.layout.start)?)
-        }
-        (Stage::NameExits, [pruned, evaluated]) => {
-            bundle::pack(&link::name_exits(pruned, evaluated)?)
-        }
-        (Stage::WriteSegment, [transfer, pruned, evaluated, entries @ ..]) => {
-            let (pruned, folder) = ([*transfer, *pruned], host.fresh_folder());
-            let note = link::write_segment(pruned, evaluated, entries, &folder, host.objects())?;
-            return Ok(host.emit(OutputKind::Note, &note)?);
-        }
-        _ => return Err(malformed()),
-    };
-    emit(OutputKind::Result, &result)
+/// Decoding a segment's provisional families is about as much work as merging so many runs.
+const RUNS_PER_SEGMENT: usize = 1 << 12;
+
+struct WaveTask<'a> {
+    job: &'a Job,
+    wave: &'a Wave,
+    instructions: u64,
+    host: &'a dyn Host,
 }
 
-/// A serial stage, across consecutive epochs.
-fn scan(
-    job: &Job,
-    stage: Stage,
-    epochs: &[EpochInput],
-    carried: &[u8],
-    emit: Emit<'_>,
-    host: &dyn Host,
-) -> Result<(), WorkError> {
-    type Cross<'a> = &'a mut dyn FnMut(&EpochInput, &[&[u8]]) -> Result<Vec<u8>, WorkError>;
-    let cross_all = |cross: Cross<'_>| {
-        let mut items = Vec::new();
-        for epoch in epochs {
-            let result = cross(epoch, &slices(&open_all(&epoch.blobs, host)?))?;
-            match stage.is_sharded() {
-                true => items.push(result),
-                false => emit(OutputKind::Result, &result)?,
+impl WaveTask<'_> {
+    fn run(&self, step: WaveStep, inputs: &[&[u8]]) -> Result<Vec<u8>, WorkError> {
+        let (wave, layout, objects) = (self.wave, Layout::default(), self.host.objects());
+        let items = match (step, inputs) {
+            (WaveStep::LoadNames, []) => {
+                wave.load_names(objects, self.host.memory_bytes() as usize)?
             }
-        }
-        if stage.is_sharded() {
-            emit(OutputKind::Result, &bundle::pack(&items))?;
-        }
-        Ok::<_, WorkError>(())
-    };
-    let packed = match stage {
-        Stage::MarkLive | Stage::MarkTransfers => {
-            let mut live = match carried {
-                [] => link::LiveSet::default(),
-                packed => link::LiveSet::unpack(packed)?,
-            };
-            cross_all(&mut |epoch, inputs| match (stage, inputs) {
-                (Stage::MarkLive, [extracted]) => Ok(live.cross(extracted)?),
-                (_, [seeds]) => Ok(live.cross_transfer(&epoch.open_summary(host)?, seeds)?),
-                _ => Err(malformed()),
-            })?;
-            live.pack()
-        }
-        Stage::NameTransfers => {
-            let mut chain = match carried {
-                [] => link::Transfers::beginning_at(job.layout.start),
-                packed => link::Transfers::unpack(packed)?,
-            };
-            cross_all(&mut |_, inputs| Ok(chain.cross(inputs.first().ok_or_else(malformed)?)?))?;
-            chain.pack()
-        }
-        Stage::NameEntries => {
-            let mut names = match carried {
-                [] => link::Names::beginning_at(job.layout.start),
-                packed => link::Names::unpack(packed)?,
-            };
-            cross_all(&mut |_, inputs| Ok(names.cross(inputs.first().ok_or_else(malformed)?)?))?;
-            names.pack()
-        }
-        _ => return Err(malformed()),
-    };
-    emit(OutputKind::Carried { is_empty: false }, &packed)
-}
+            (WaveStep::GatherShares | WaveStep::GatherNames | WaveStep::GatherEntries, _) => {
+                gather(inputs)?
+            }
+            (WaveStep::Join(shard), _) => self.join(shard, inputs)?,
+            (WaveStep::Tie(_), &[prepared, shards]) => {
+                wave.tie(prepared, &parts_of(&[shards])?)?.into()
+            }
+            (WaveStep::Solve, knots) => {
+                // A byte of a knot is about as much work as merging a run.
+                let bytes = knots.iter().map(|knot| knot.len()).sum();
+                wave.solve(knots, self.host.helpers().parts_for(bytes))?
+            }
+            (WaveStep::Write(_), &[prepared, tied, solved]) => {
+                return Ok(wave.write(
+                    layout,
+                    [prepared, tied, solved],
+                    &self.folder(),
+                    objects,
+                )?);
+            }
+            (WaveStep::StoreNames, _) => {
+                let inputs = inputs.split_at_checked(wave.shards).ok_or_else(malformed)?;
+                return Ok(wave.store_names(layout, inputs.into(), &self.folder(), objects)?);
+            }
+            (WaveStep::Finish(step), _) => return self.finish(step, inputs),
+            _ => return Err(malformed()),
+        };
+        Ok(bundle::pack(&items))
+    }
 
-fn finish(
-    job: &Job,
-    step: FinishStep,
-    inputs: &[&[u8]],
-    emit: Emit<'_>,
-    host: &dyn Host,
-) -> Result<(), WorkError> {
-    let (finish, objects) = (job.finish(), host.objects());
-    let note = match (step, inputs) {
-        (FinishStep::NameFamilies, notes) => {
-            finish.name_families(notes, &host.fresh_folder(), objects)?
+    /// Returns a parcel for each group of epochs, and then what the shard holds in the end.
+    fn join(&self, shard: usize, inputs: &[&[u8]]) -> Result<Vec<Vec<u8>>, WorkError> {
+        let (names, groups) =
+            inputs.split_at_checked(self.wave.has_names().into()).ok_or_else(malformed)?;
+        let names = names.first().copied().unwrap_or_default();
+        let mut joined = self.wave.join(shard, names, &parts_of(groups)?)?;
+        let (end, groups) = (joined.pop(), Groups(joined.len()));
+        Ok((0..groups.count()).map(|it| parcel(&joined[groups.members(it)])).chain(end).collect())
+    }
+
+    fn finish(&self, step: FinishStep, inputs: &[&[u8]]) -> Result<Vec<u8>, WorkError> {
+        let (finish, tip) = (finish_for(self.wave.shards, self.instructions), &self.wave.tip);
+        let objects = self.host.objects();
+        Ok(match (step, inputs) {
+            (FinishStep::RenameFamilies, written) => {
+                let threads = self.host.helpers().parts_for(written.len() * RUNS_PER_SEGMENT);
+                finish.rename_families(tip, written, threads, &self.folder(), objects)?
+            }
+            (FinishStep::SortEntries(stretch), [draft]) => {
+                let shares = parcel(&finish.sort_entries(stretch, draft, objects)?);
+                bundle::pack(&[shares])
+            }
+            (FinishStep::WriteBucket(bucket), [draft, groups @ ..]) => {
+                finish.write_bucket(bucket, draft, &parts_of(groups)?, &self.folder(), objects)?
+            }
+            (FinishStep::Publish, [draft, notes @ ..]) => {
+                let (buckets, names) = notes.split_at(finish.buckets().min(notes.len()));
+                let published =
+                    finish.extend(tip, draft, buckets, names.first().copied(), objects)?;
+                if self.wave.kind != WaveKind::Open {
+                    let StoredGraph {
+                        root: manifest,
+                        root_bytes: manifest_bytes,
+                        stored_bytes,
+                        objects,
+                    } = published.tip.load_root(objects)?.describe(objects)?;
+                    let linked =
+                        LinkOutcome::Linked { manifest, manifest_bytes, stored_bytes, objects };
+                    self.host.publish(linked)?;
+                }
+                encode(&published)
+            }
+            _ => return Err(malformed()),
+        })
+    }
+
+    /// No other task is given the same.
+    fn folder(&self) -> String {
+        match &self.job.method {
+            Method::Link { backlog: Some(backlog), .. } => {
+                format!("{}/{}", backlog.folder, self.host.fresh_folder())
+            }
+            _ => self.host.fresh_folder(),
         }
-        (FinishStep::SortEntries(stretch), [draft]) => {
-            let bundle = bundle::pack(&finish.sort_entries(stretch, draft, objects)?);
-            return emit(OutputKind::Result, &bundle);
-        }
-        (FinishStep::WriteBucket(bucket), [draft, shares @ ..]) => {
-            finish.write_bucket(bucket, draft, shares, &host.fresh_folder(), objects)?
-        }
-        (FinishStep::Publish, [draft, buckets @ ..]) => {
-            let graph = finish.volume(draft, buckets, objects)?.store_as_graph(objects)?;
-            let StoredGraph { root: manifest, root_bytes: manifest_bytes, stored_bytes, objects } =
-                graph;
-            let outcome = LinkOutcome::Linked { manifest, manifest_bytes, stored_bytes, objects };
-            return Ok(host.publish(outcome)?);
-        }
-        _ => return Err(malformed()),
-    };
-    Ok(host.emit(OutputKind::Note, &note)?)
+    }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::density::Density;
-use crate::Job;
+use crate::{Job, tuning::USUAL_SCOUTS_COST};
 
 /// A method, with the reason for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +17,6 @@ pub enum Choice {
     Scouts,
     RaceForQuickSummaries,
     RaceForMovingFlow,
-    RaceForOrphanedReplays,
     SummariesForWideQuery,
     SummariesForShortSpan,
     SummariesAtHand,
@@ -28,6 +27,8 @@ pub enum Choice {
     SummariesForFailedScouts,
     SummariesForFailedBlocks,
     SummariesWonRace,
+    SummariesWithHubs,
+    SummariesForMissedHubs,
     BlocksForLackOfDisk,
     BlocksForSlowHops,
     BlocksForSavepoint,
@@ -43,14 +44,16 @@ pub(crate) struct Evidence {
     pub(crate) summaries_cpu: Duration,
     /// Whether another narrow query waits for most of those.
     pub(crate) are_summaries_awaited: bool,
+    /// The same for a query of any kind.
+    pub(crate) are_summaries_wanted: bool,
     /// What its scouts are known to have yet to cost.
     pub(crate) scouts_cpu_due: Duration,
+    /// The same for the scouts of the series' other queries.
+    pub(crate) others_cpu_due: Duration,
     /// What a plain replay from one checkpoint to the next takes, and so about what one scout does.
     pub(crate) interval_time: Duration,
     /// What the scout takes that makes up for a wrong guess. Going forward that covers a stride, however many checkpoints it has.
     pub(crate) miss_time: Duration,
-    /// Whether the workers are replaying its span for an earlier attempt.
-    pub(crate) has_orphaned_replays: bool,
     /// Whether a pass over summaries has found all of the answer.
     pub(crate) has_pass_ended: bool,
     /// `None` if the query is too wide for blocks.
@@ -75,17 +78,25 @@ pub(crate) enum Scouts {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Effort {
     pub(crate) waited: Duration,
+    /// What the scouts have spent computing, and waiting for the store.
     pub(crate) cpu: Duration,
+    pub(crate) blocked: Duration,
     /// For how many scouts the pass has had to wait where another had already guessed, and wrongly.
     pub(crate) misses: u32,
     /// The part of the span that lies behind the frontier, from 0 to 1.
     pub(crate) travelled: f64,
+    /// What the rest of a forward flow that keeps moving would cost, at the pace so far, if every guess were right.
+    pub(crate) rest_cpu: Duration,
 }
 
 /// Scouts may always cost this much, since starting an executor costs a part of it.
 const COSTLY_SCOUTS_CPU_MIN: Duration = Duration::from_secs(2);
-/// Scouts that would cost this part of the summaries that others wait for would mostly delay those.
-const JOIN_FROM: f64 = 0.25;
+/// Scouts that have cost this part of the summaries that others wait for would from then on mostly delay those.
+const JOIN_FROM: f64 = 0.03;
+/// Summaries that nobody waits for yet are made once the scouts of all the series' queries would cost this part of them.
+const SHARE_FROM: f64 = 0.6;
+/// A flow that keeps moving eludes many guesses, and its scouts serve no other query. So they may cost only this part of the summaries.
+const MOVING_FLOW_MAX: f64 = 0.45;
 /// An ordinary flow waits for about so many scouts in a row, and summaries wait for one replay from a checkpoint.
 const USUAL_SCOUTS_IN_A_ROW: u32 = 2;
 /// A race begins at once only if the summaries cost less than this, since scouts mostly win it.
@@ -135,25 +146,27 @@ fn choose_without_blocks(evidence: &Evidence) -> Choice {
     };
     if earlier.is_none() && summaries_cpu.is_zero() {
         return Choice::SummariesAtHand;
-    } else if evidence.are_summaries_awaited
-        && evidence.scouts_cpu_due > summaries_cpu.mul_f64(JOIN_FROM)
-    {
+    } else if should_join(effort, evidence) {
         return Choice::SummariesShared;
     } else if is_too_elusive(effort, evidence) {
         return Choice::SummariesForElusiveFlow;
+    } else if effort.rest_cpu > summaries_cpu.mul_f64(MOVING_FLOW_MAX).max(QUICK_SUMMARIES_CPU_MAX)
+    {
+        return Choice::SummariesForCostlyScouts;
     } else if let Some(race) = earlier.filter(|earlier| earlier.uses_summaries()) {
         return race;
     } else if effort.cpu > summaries_cpu.max(COSTLY_SCOUTS_CPU_MIN) {
         return Choice::SummariesForCostlyScouts;
-    } else if evidence.has_orphaned_replays {
-        return Choice::RaceForOrphanedReplays;
     } else if (spare_cores as f64) < RACE_SPARE_CORES_MIN * cores as f64
         || effort.waited < RIVALS_SHOW_AFTER
     {
         return Choice::Scouts;
     }
     let summaries_wait = summaries_cpu.div_f64(spare_cores.max(1) as f64) + interval_time;
-    let spent = effort.waited.div_duration_f64(summaries_wait);
+    // Scouts that wait for the store leave cores idle too, but a race would only give that store more to send.
+    let running = effort.cpu.saturating_add(effort.blocked).max(Duration::from_nanos(1));
+    let waited = effort.waited.mul_f64(1.0 - effort.blocked.div_duration_f64(running));
+    let spent = waited.div_duration_f64(summaries_wait);
     // At their pace so far, the scouts need longer for the rest than summaries do for the whole.
     let looks_slower = spent * (1.0 - effort.travelled) > effort.travelled;
     let is_elusive = effort.misses >= ELUSIVE_FROM_MISSES;
@@ -165,11 +178,20 @@ fn choose_without_blocks(evidence: &Evidence) -> Choice {
         && summaries_cpu.saturating_add(lead_ins) < QUICK_SUMMARIES_CPU_MAX
     {
         Choice::RaceForQuickSummaries
-    } else if is_slow && effort.waited > patience {
+    } else if is_slow && waited > patience {
         Choice::RaceForMovingFlow
     } else {
         Choice::Scouts
     }
+}
+
+/// Most flows end after a few scouts, however long they look. So each may spend a little, whatever the others do.
+fn should_join(effort: Effort, evidence: &Evidence) -> bool {
+    let Evidence { summaries_cpu, scouts_cpu_due: own, others_cpu_due: others, .. } = *evidence;
+    let allowance = summaries_cpu.mul_f64(JOIN_FROM).max(USUAL_SCOUTS_COST);
+    let has_company = evidence.are_summaries_wanted || !others.is_zero();
+    let is_worth_sharing = has_company && own + others > summaries_cpu.mul_f64(SHARE_FROM);
+    effort.cpu > allowance && !own.is_zero() && (evidence.are_summaries_awaited || is_worth_sharing)
 }
 
 /// It counts scouts in a row, and not the time that they waited for cores, so it holds on a busy cluster too.
@@ -216,17 +238,18 @@ impl Choice {
             Choice::Scouts => ("scouts", "the query is narrow, and its flow is sparse"),
             Choice::RaceForQuickSummaries => ("race", "idle cores can make the summaries quickly"),
             Choice::RaceForMovingFlow => ("race", "the scouts are slow, and cores are idle"),
-            Choice::RaceForOrphanedReplays => ("race", "the summaries are being made already"),
             Choice::SummariesForWideQuery => ("summaries", "the query is wide"),
             Choice::SummariesForShortSpan => ("summaries", "the query's span is short"),
             Choice::SummariesAtHand => ("summaries", "the workers have them"),
             Choice::SummariesForDenseFlow => ("summaries", "the flow is dense"),
-            Choice::SummariesForCostlyScouts => ("summaries", "the scouts have cost more"),
+            Choice::SummariesForCostlyScouts => ("summaries", "scouts cost too much"),
             Choice::SummariesForElusiveFlow => ("summaries", "scouts cannot guess the flow ahead"),
-            Choice::SummariesShared => ("summaries", "the flow is long, and others wait for them"),
+            Choice::SummariesShared => ("summaries", "the flow is long, and others need them too"),
             Choice::SummariesForFailedScouts => ("summaries", "the scouts have failed"),
             Choice::SummariesForFailedBlocks => ("summaries", "its blocks did not fit"),
             Choice::SummariesWonRace => ("summaries", "they were quicker than the scouts"),
+            Choice::SummariesWithHubs => ("summaries", "the flow is dense, and has a hub"),
+            Choice::SummariesForMissedHubs => ("summaries", "the flow has lost its hub"),
             Choice::BlocksForLackOfDisk => ("blocks", "the summaries would not fit the disks"),
             Choice::BlocksForSlowHops => ("blocks", "a pass over the summaries is slower"),
             Choice::BlocksForSavepoint => {
@@ -247,10 +270,11 @@ mod tests {
         scouts: after(0.0, 0, 0.0),
         summaries_cpu: Duration::from_secs(448),
         are_summaries_awaited: false,
+        are_summaries_wanted: false,
         scouts_cpu_due: Duration::ZERO,
+        others_cpu_due: Duration::ZERO,
         interval_time: Duration::from_secs(1),
         miss_time: Duration::from_secs(1),
-        has_orphaned_replays: false,
         has_pass_ended: false,
         density: None,
         cores: 32,
@@ -259,7 +283,14 @@ mod tests {
 
     const fn after(seconds: f64, misses: u32, travelled: f64) -> Scouts {
         let waited = Duration::from_millis((seconds * 1000.0) as u64);
-        Scouts::UnderWay(Effort { waited, cpu: waited, misses, travelled })
+        Scouts::UnderWay(Effort {
+            waited,
+            cpu: waited,
+            misses,
+            travelled,
+            blocked: Duration::ZERO,
+            rest_cpu: Duration::ZERO,
+        })
     }
 
     fn later(scouts: Scouts) -> Evidence {
@@ -312,12 +343,49 @@ mod tests {
     }
 
     #[test]
+    fn a_moving_flow_turns_to_summaries_before_its_scouts_have_cost_half_of_them() {
+        let with_rest = |seconds| {
+            let effort = Effort { rest_cpu: Duration::from_secs(seconds), ..Effort::default() };
+            choose(&later(Scouts::UnderWay(effort)))
+        };
+        assert_eq!(with_rest(120), Choice::Scouts);
+        assert_eq!(with_rest(220), Choice::SummariesForCostlyScouts);
+    }
+
+    #[test]
+    fn scouts_that_wait_for_the_store_begin_no_race() {
+        let (waited, cpu) = (Duration::from_secs(60), Duration::from_secs(3));
+        let blocked = Effort { waited, cpu, blocked: waited - cpu, ..Effort::default() };
+        assert_eq!(choose(&later(Scouts::UnderWay(blocked))), Choice::Scouts);
+        assert_eq!(choose(&later(after(60.0, 0, 0.0))), Choice::RaceForMovingFlow);
+    }
+
+    /// A forward flow that has been scouted for so long on a busy cluster, and may last to the end of the run.
+    fn lasting(seconds: f64) -> Evidence {
+        let scouts_cpu_due = Duration::from_secs(180);
+        Evidence { scouts_cpu_due, spare_cores: 0, ..later(after(seconds, 0, 0.0)) }
+    }
+
+    #[test]
     fn only_a_long_flow_joins_the_summaries_that_another_narrow_query_waits_for() {
-        let short = Evidence { are_summaries_awaited: true, ..later(after(1.0, 0, 0.0)) };
-        assert_eq!(choose(&short), Choice::Scouts);
-        let long = Evidence { scouts_cpu_due: Duration::from_secs(200), ..short };
-        assert_eq!(choose(&long), Choice::SummariesShared);
-        assert_eq!(choose(&Evidence { are_summaries_awaited: false, ..long }), Choice::Scouts);
+        let awaited = |it| choose(&Evidence { are_summaries_awaited: true, ..it });
+        assert_eq!(awaited(lasting(5.0)), Choice::Scouts);
+        assert_eq!(awaited(lasting(15.0)), Choice::SummariesShared);
+        assert_eq!(choose(&lasting(15.0)), Choice::Scouts);
+    }
+
+    #[test]
+    fn two_long_flows_share_summaries_that_neither_would_make_alone() {
+        let others_cpu_due = lasting(0.0).scouts_cpu_due;
+        assert_eq!(choose(&Evidence { others_cpu_due, ..lasting(15.0) }), Choice::SummariesShared);
+    }
+
+    #[test]
+    fn a_costly_flow_shares_the_summaries_that_a_wide_query_wants() {
+        let wanted = Evidence { are_summaries_wanted: true, ..lasting(15.0) };
+        assert_eq!(choose(&wanted), Choice::Scouts);
+        let costly = Evidence { scouts_cpu_due: Duration::from_secs(400), ..wanted };
+        assert_eq!(choose(&costly), Choice::SummariesShared);
     }
 
     #[test]

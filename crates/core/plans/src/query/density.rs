@@ -30,8 +30,8 @@ pub(crate) struct Density {
     pub(crate) summary_bytes_max: u64,
     pub(crate) has_filled_disks: bool,
     pub(crate) has_saved_pass: bool,
-    /// How many jobs wait for the series' replays.
-    pub(crate) cold_jobs: usize,
+    /// How many other jobs have the series to log, for summaries or for blocks of their own.
+    pub(crate) other_cold_jobs: usize,
 }
 
 /// How far a pass over summaries has come, and how long its chain has run.
@@ -78,10 +78,15 @@ impl Density {
         let (crossed, uncrossed) = (self.hops.instructions as f64, self.uncrossed as f64);
         let unlogged = self.unlogged as f64;
         let needed = bytes_each * (uncrossed + (GROWTH - 1.0) * unlogged);
+        // Fewer jobs share too, while the room has each one's part: they then meet before much is evicted.
+        let room_bytes = match self.other_cold_jobs + 1 {
+            SHARING_JOBS_MIN.. => u64::MAX,
+            jobs => self.room_bytes.saturating_mul(jobs as u64),
+        };
         let lacks_disk = unlogged > UNLOGGED_MIN * (crossed + uncrossed)
-            && needed > self.room_bytes.min(self.summary_bytes_max) as f64;
+            && needed > room_bytes.min(self.summary_bytes_max) as f64;
         let has_few_seeds = rounds <= ROUNDS_MAX || self.seeds <= INTERACTIVE_EVENTS_MAX;
-        if lacks_disk && has_few_seeds && self.cold_jobs < SHARING_JOBS_MIN {
+        if lacks_disk && has_few_seeds {
             return Some(Choice::BlocksForLackOfDisk);
         }
         let seconds_per_byte = match self.direction {
@@ -89,7 +94,8 @@ impl Density {
             Direction::Backward => BACKWARD_SECONDS_PER_BYTE,
         };
         let sweeps = bytes_each * seconds_per_byte * rounds as f64 * (crossed + uncrossed);
-        let sweeps = sweeps + self.seconds_to_log;
+        // Were each of the others to choose alike, they would all share the cores.
+        let sweeps = sweeps + self.seconds_to_log * (1 + self.other_cold_jobs) as f64;
         let hops = self.hops.time.as_secs_f64() / crossed.max(1.0) * uncrossed;
         let is_slow = hops > GAIN_MIN * sweeps && hops - sweeps > SECONDS_SAVED_MIN;
         (is_slow && self.hops.time >= HOPS_MEASURED_AFTER).then_some(Choice::BlocksForSlowHops)
@@ -117,7 +123,7 @@ mod tests {
             summary_bytes_max: u64::MAX,
             has_filled_disks: false,
             has_saved_pass: false,
-            cold_jobs: 1,
+            other_cold_jobs: 0,
         }
     }
 
@@ -142,12 +148,12 @@ mod tests {
     }
 
     #[test]
-    fn summaries_that_would_fill_the_disks_give_way_to_blocks_unless_half_exist_or_many_share_them()
-    {
+    fn summaries_that_would_fill_the_disks_give_way_to_blocks_unless_half_exist_or_others_share_them()
+     {
         let dense = density(1.3, 0.01);
         assert_eq!(dense.reason_for_blocks(), Some(Choice::BlocksForLackOfDisk));
         assert_eq!(Density { unlogged: dense.uncrossed / 2, ..dense }.reason_for_blocks(), None);
-        assert_eq!(Density { cold_jobs: 10, ..dense }.reason_for_blocks(), None);
+        assert_eq!(Density { other_cold_jobs: 1, ..dense }.reason_for_blocks(), None);
     }
 
     #[test]
@@ -156,5 +162,12 @@ mod tests {
         assert_eq!(slow.reason_for_blocks(), Some(Choice::BlocksForSlowHops));
         assert_eq!(Density { uncrossed: 1 << 30, ..slow }.reason_for_blocks(), None);
         assert_eq!(Density { seeds: 100, ..slow }.reason_for_blocks(), None);
+    }
+
+    #[test]
+    fn ten_queries_with_slow_hops_share_one_replay_where_one_would_make_blocks() {
+        let lone = Density { seconds_to_log: 300.0, ..density(0.3, 1.5) };
+        assert_eq!(lone.reason_for_blocks(), Some(Choice::BlocksForSlowHops));
+        assert_eq!(Density { other_cold_jobs: 9, ..lone }.reason_for_blocks(), None);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_scheduler::{Class, JobInfo, Plan, PlanContext, SummaryUse, tuning::PLAIN_SPEEDUP};
+use contrail_scheduler::{Class, JobInfo, Plan, PlanContext, tuning::PLAIN_SPEEDUP};
 
 use super::{QueryPlan, Scouts, choice::Evidence, density::Density};
 use crate::{
@@ -21,13 +21,16 @@ impl QueryPlan {
         };
         let unsealed = tiling.unsealed_in(job.span());
         let summaries_seconds = layout.usual_seconds(unsealed) * context.cost_factor();
-        let awaits_most = |other: JobInfo| {
+        let awaits_most = |other: &JobInfo| {
             other.id != context.job_id()
-                && other.awaits_logging
-                && other.class <= Class::Interactive
-                && other.summary_use == SummaryUse::Required
+                && other.awaits_summaries()
                 && 2 * tiling.unsealed_in(other.span.clipped_to(job.span())) > unsealed
         };
+        let best_waiter = context.jobs().filter(awaits_most).map(|other| other.class).min();
+        let due = self.scouts.as_ref().map_or(0, |scouts| {
+            scouts.instructions_to_scout().saturating_sub(scouts.instructions_guessed())
+        });
+        let measured_due = self.scouts.as_ref().and_then(|scouts| scouts.time_to_scout(due));
         let interval = layout.instructions.0 / layout.checkpoints.len().max(1) as u64;
         let leg = match &job.scouting {
             Scouting::Possible { tuning, .. } if job.method == Method::Forward => tuning.stride,
@@ -38,16 +41,17 @@ impl QueryPlan {
                 .unwrap_or_default()
         };
         Evidence {
-            earlier: self.choice,
+            earlier: self.choice.or(job.hubs.choice()),
             scouts: self.scouts.as_ref().map_or(unsent, |scouts| scouts.state(context)),
             summaries_cpu: Duration::try_from_secs_f64(summaries_seconds).unwrap_or(Duration::MAX),
-            are_summaries_awaited: context.jobs().any(awaits_most),
-            scouts_cpu_due: plain_time(
-                self.scouts.as_ref().map_or(0, |scouts| scouts.instructions_to_scout()),
+            are_summaries_awaited: best_waiter.is_some_and(|class| class <= Class::Interactive),
+            are_summaries_wanted: best_waiter.is_some_and(|class| class < Class::Background),
+            scouts_cpu_due: plain_time(due).max(measured_due.unwrap_or_default()),
+            others_cpu_due: plain_time(
+                context.jobs().filter_map(|it| it.forecast).map(|it| it.plain_instructions).sum(),
             ),
             interval_time: plain_time(interval),
             miss_time: plain_time(leg.max(interval)),
-            has_orphaned_replays: self.choice.is_none() && context.has_orphaned_replays(),
             has_pass_ended: self.choice.is_some()
                 && self.passes.as_ref().is_some_and(|it| it.answer().bytes.is_some()),
             density: job.can_use_blocks().then(|| self.density(context)),
@@ -57,10 +61,10 @@ impl QueryPlan {
     }
 
     /// A query that has needed summaries earns its recording a link. So do scouts, once they have cost a part of one.
-    /// What was too dense for summaries would be too large for a graph.
+    /// What was too dense for ordinary summaries would be too large for a graph.
     pub(super) fn has_earned_link(&self, context: &PlanContext) -> bool {
         if self.scouts.is_none() {
-            return self.blocks.is_none();
+            return self.blocks.is_none() && !self.hubs.may_serve();
         }
         let link =
             context.layout().usual_seconds(context.layout().instructions.0) * LINK_COST_FACTOR;
@@ -70,8 +74,9 @@ impl QueryPlan {
 
     fn density(&self, context: &PlanContext) -> Density {
         let (job, passes) = (&self.job, self.passes.as_ref());
-        let shares_replays =
-            |other: &JobInfo| other.awaits_logging && other.summary_use != SummaryUse::None;
+        let is_cold = |other: &JobInfo| {
+            other.id != context.job_id() && other.awaits_logging && other.span.overlaps(job.span())
+        };
         Density {
             direction: job.sweep_direction(),
             seeds: job.seed_count,
@@ -89,7 +94,7 @@ impl QueryPlan {
             summary_bytes_max: job.summary_bytes_max,
             has_filled_disks: self.has_filled_disks,
             has_saved_pass: !self.saved_passes.is_empty(),
-            cold_jobs: context.jobs().filter(shares_replays).count(),
+            other_cold_jobs: context.jobs().filter(is_cold).count(),
         }
     }
 }

@@ -23,9 +23,11 @@ pub(crate) use self::{
     density::Hops,
 };
 use crate::{
-    Job,
+    Job, Scouting,
     blocks::{BlocksPlan, SavedPasses},
+    hubs::HubWatch,
     passes::PassesPlan,
+    savepoint::SavedState,
     scouts::ScoutsPlan,
 };
 
@@ -43,16 +45,28 @@ pub(crate) struct QueryPlan {
     job: Arc<Job>,
     /// `None` until the workers have said what they hold.
     choice: Option<Choice>,
+    /// The choice for which it has given its scouts up, as it was last saved.
+    saved_choice: Option<Choice>,
     /// Until its scouts are sent out.
     course: Option<Course>,
     /// The plans of the present choice.
     scouts: Option<ScoutsPlan>,
     passes: Option<PassesPlan>,
     blocks: Option<BlocksPlan>,
+    hubs: HubWatch,
     /// What earlier attempts have saved of a pass over blocks, until it turns to blocks too.
     saved_passes: SavedPasses,
     /// Its files have found no room on any worker.
     has_filled_disks: bool,
+}
+
+/// So the next attempt does not scout again, and takes over the replays.
+impl SavedState for Choice {
+    const METHOD: &str = "summaries";
+
+    fn files(&self) -> Vec<Stored> {
+        Vec::new()
+    }
 }
 
 impl PlanStatus {
@@ -72,7 +86,19 @@ impl QueryPlan {
         let (course, passes) =
             (job.course(job.layout.checkpoints.clone()), Some(PassesPlan::new(job.clone())));
         let (choice, scouts, blocks, saved_passes, has_filled_disks) = Default::default();
-        QueryPlan { job, choice, course, scouts, passes, blocks, saved_passes, has_filled_disks }
+        let hubs = HubWatch::new(job.clone());
+        QueryPlan {
+            job,
+            choice,
+            saved_choice: None,
+            course,
+            scouts,
+            passes,
+            blocks,
+            hubs,
+            saved_passes,
+            has_filled_disks,
+        }
     }
 
     fn turn_to(&mut self, choice: Choice, context: &mut PlanContext) {
@@ -81,6 +107,9 @@ impl QueryPlan {
             || choice.uses_blocks() != self.blocks.is_some()
         {
             context.start_over();
+        }
+        if self.scouts.is_some() && !choice.uses_scouts() {
+            context.log(Event::ScoutsGivenUp { cpu: context.forecast_cpu() });
         }
         drop_unless(choice.uses_scouts(), &mut self.scouts, context);
         drop_unless(choice.uses_summaries(), &mut self.passes, context);
@@ -142,16 +171,21 @@ impl Plan for QueryPlan {
         if self.choice.is_some_and(|choice| choice.is_final(&self.job)) {
             return;
         }
-        match choice::choose(&self.evidence(context)) {
+        let choice = choice::choose(&self.evidence(context));
+        match choice {
             same if self.choice == Some(same) => {}
             first if self.choice.is_none() && !first.uses_scouts() && !first.uses_blocks() => {
                 self.choice = Some(first)
             }
             other => self.turn_to(other, context),
         }
+        self.hubs.revise(choice, context);
     }
 
     fn start_ready_tasks(&mut self, context: &mut PlanContext) {
+        if self.hubs.holds_back(context) {
+            return context.want_summaries(Vec::new());
+        }
         self.writer_mut().start_ready_tasks(context);
     }
 
@@ -162,18 +196,24 @@ impl Plan for QueryPlan {
     fn task_done(
         &mut self,
         task: TaskId,
-        result: TaskResult,
+        mut result: TaskResult,
         context: &mut PlanContext,
     ) -> Result<(), Failure> {
-        self.owner_of(task).task_done(task, result, context)
+        if self.hubs.task() == Some(task) {
+            return self.hubs.end_trial(result);
+        }
+        let verdict = self.hubs.take_misses(&mut result);
+        self.owner_of(task).task_done(task, result, context).and(verdict)
     }
 
     fn task_lost(&mut self, task: TaskId, context: &mut PlanContext) {
-        self.owner_of(task).task_lost(task, context);
+        if !self.hubs.task_lost(task) {
+            self.owner_of(task).task_lost(task, context);
+        }
     }
 
     fn task_failed(&mut self, task: TaskId, error: &TaskError, context: &mut PlanContext) -> bool {
-        self.owner_of(task).task_failed(task, error, context)
+        self.hubs.task_failed(task, error) || self.owner_of(task).task_failed(task, error, context)
     }
 
     fn output_lost(&mut self, lost: Lost, context: &mut PlanContext) {
@@ -189,7 +229,7 @@ impl Plan for QueryPlan {
     }
 
     fn tasks(&self) -> Vec<TaskId> {
-        self.plans().flat_map(Plan::tasks).collect()
+        self.plans().flat_map(Plan::tasks).chain(self.hubs.task()).collect()
     }
 
     fn files(&self) -> Vec<Stored> {
@@ -198,10 +238,13 @@ impl Plan for QueryPlan {
 
     /// A race only fills idle cores, and must not keep later queries out. So it claims only the cores of its scouts.
     fn demand(&self) -> Demand {
-        Demand {
-            cores: self.plans().find_map(|plan| plan.demand().cores),
-            ..self.writer().demand()
+        let mut demand = self.writer().demand();
+        demand.cores = self.plans().find_map(|plan| plan.demand().cores);
+        if self.hubs.is_holding_back() && self.scouts.is_none() {
+            // The trial is the first step of that replay, and no more urgent.
+            demand.instructions_to_log = Some(self.job.span().len());
         }
+        demand
     }
 
     fn report(&self, epochs: &mut Vec<EpochView>, context: &PlanContext) -> PlanReport {
@@ -216,10 +259,20 @@ impl Plan for QueryPlan {
     }
 
     fn savepoint(&mut self, is_due: bool, context: &mut PlanContext) -> Option<Savepoint> {
-        self.plans_mut().find_map(|plan| plan.savepoint(is_due, context))
+        let can_scout = matches!(self.job.scouting, Scouting::Possible { .. });
+        let choice = self.choice.filter(|it| can_scout && it.method() == "summaries");
+        let is_new = std::mem::replace(&mut self.saved_choice, choice) != choice;
+        let own = choice.filter(|_| is_due || is_new).and_then(|choice| choice.to_savepoint());
+        self.plans_mut().find_map(|plan| plan.savepoint(is_due, context)).or(own)
     }
 
     fn resume(&mut self, savepoint: &Savepoint, context: &mut PlanContext) -> bool {
+        if let Some(choice) = Choice::of(savepoint)
+            && self.scouts.is_some()
+            && self.answer().bytes.is_none()
+        {
+            self.turn_to(choice, context);
+        }
         self.saved_passes.inherit(savepoint, self.job.sweep_direction());
         self.plans_mut().any(|plan| plan.resume(savepoint, context))
     }

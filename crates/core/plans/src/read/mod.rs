@@ -12,7 +12,9 @@ use contrail_graph::{
 use contrail_scheduler::Class;
 
 pub use self::questions::answer_question;
-use crate::{Host, Job, Method, WorkError, execute::malformed, parts::PartWriter};
+use crate::{
+    Host, Job, Method, WorkError, execute::malformed, parts::PartWriter, tuning::LOOKUP_GROWTH,
+};
 
 pub fn read_manifest(name: &str, len: u32, objects: &dyn Objects) -> Result<Manifest, WorkError> {
     let root = Root::load(name, len, objects)?;
@@ -34,13 +36,11 @@ pub(crate) fn answer_range(
     let whole = parts.get(part).ok_or_else(malformed)?;
     let part = &read::Part { positions, ..whole.clone() };
     // The rest is for the program, the manifest, and the buffers of reads and of text.
-    let bytes = host.memory_bytes() as usize / 2;
-    let if_short = match job.is_one_task() {
-        // A lookup starts with far less than its share of the node.
-        true if job.best_class == Class::Lookup && host.memory_may_grow() => IfShort::Ask,
-        true => IfShort::AskForDescendants,
-        false => IfShort::CarryOn,
-    };
-    let budget = read::Budget { bytes, if_short };
-    Ok(read::answer(&manifest, &job.query, part, host.objects(), budget, text)?)
+    let (bytes, objects) = (host.memory_bytes() as usize / 2, host.objects());
+    let if_short = if job.is_one_task() { IfShort::AskForDescendants } else { IfShort::CarryOn };
+    if job.is_one_task() && job.best_class == Class::Lookup && host.memory_may_grow() {
+        let budget = read::Budget { bytes: bytes * LOOKUP_GROWTH, if_short };
+        return Ok(read::answer_on_threads(&manifest, &job.query, part, objects, budget, text)?);
+    }
+    Ok(read::answer(&manifest, &job.query, part, objects, read::Budget { bytes, if_short }, text)?)
 }

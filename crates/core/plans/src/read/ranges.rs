@@ -29,7 +29,8 @@ impl IndependentPlan {
             && !next.is_done
             && next.parts.is_empty()
             && self.steps.iter().any(is_held_back);
-        if !is_stalled || len(positions) <= self.positions_min(*part) {
+        // A part's share of a query's ends depends on where it was cut, and the text must not.
+        if !is_stalled || self.job.query.ends || len(positions) <= self.positions_min(*part) {
             return;
         }
         self.positions_max = len(positions).div_ceil(RANGE_SHRINK_FACTOR);

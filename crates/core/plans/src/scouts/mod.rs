@@ -8,6 +8,7 @@ mod tasks;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use contrail_scheduler::{
@@ -51,6 +52,8 @@ pub(crate) struct ScoutsPlan {
     /// All that have been given a scout.
     workers: BTreeSet<NodeId>,
     failures: usize,
+    /// In seconds for each instruction, of the quickest scout that a forward pass has waited for.
+    best_pace: Option<f64>,
     /// `None` while the pass goes on.
     end: Option<Scouts>,
     /// The task that makes the text, once the pass is over.
@@ -89,6 +92,7 @@ impl ScoutsPlan {
             results: Vec::new(),
             workers: BTreeSet::new(),
             failures: 0,
+            best_pace: None,
             end: None,
             conclusion: Slot::default(),
             saved_instructions: 0,
@@ -201,21 +205,42 @@ impl Product {
 
 impl ScoutsPlan {
     pub(crate) fn state(&self, context: &PlanContext) -> Scouts {
+        let made = self.results.iter().filter(|made| made.is_excerpt());
+        let ahead = self.course.ahead_of(self.progress.lead.cut).len();
+        let rest = made.map(|it| it.product.span().len()).fold(ahead, u64::saturating_sub);
         self.end.unwrap_or(Scouts::UnderWay(Effort {
+            rest_cpu: self.time_to_scout(rest).filter(|_| self.is_moving()).unwrap_or_default(),
             waited: TICK * context.now().since(self.began_at).try_into().unwrap_or(u32::MAX),
             cpu: context.forecast_cpu(),
+            blocked: context.blocked_time(),
             misses: self.misses(),
             travelled: self.instructions_scouted() as f64 / self.course.span.len() as f64,
         }))
     }
 
-    /// About how many instructions the scouts are known to have yet to replay.
+    /// About how many instructions the scouts are known to have yet to replay. Going backward they skip most of the run,
+    /// and are taken to go on skipping as much.
     pub(crate) fn instructions_to_scout(&self) -> u64 {
         if self.end.is_some() {
-            0
-        } else {
-            instructions_due(&self.course, &self.progress, self.is_moving())
+            return 0;
         }
+        let due = instructions_due(&self.course, &self.progress, self.is_moving());
+        let replayed: u64 = self.finished.iter().map(|order| order.span.len()).sum();
+        let part = (replayed as f64 / self.instructions_scouted().max(1) as f64).min(1.0);
+        if self.course.is_forward { due } else { (due as f64 * part) as u64 }
+    }
+
+    /// What scouts have covered ahead of the pass, or are covering. That counts for nothing once a guess has missed.
+    pub(crate) fn instructions_guessed(&self) -> u64 {
+        let made = self.results.iter().filter(|made| made.is_excerpt());
+        let spans = made.map(|it| it.product.span()).chain(self.running.values().map(|it| it.span));
+        if self.misses() == 0 { spans.map(|span| span.len()).sum() } else { 0 }
+    }
+
+    /// What so many instructions would cost at the pace so far. A frontier that the guest keeps reading is logged all
+    /// along, which costs far more than a plain replay.
+    pub(crate) fn time_to_scout(&self, instructions: u64) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.best_pace? * instructions as f64).ok()
     }
 
     /// For when another method writes the answer.
@@ -338,6 +363,11 @@ impl Plan for ScoutsPlan {
         result: TaskResult,
         _: &mut PlanContext,
     ) -> Result<(), Failure> {
+        let order = self.running.get(&task).filter(|order| order.reason == Reason::Needed);
+        if let Some(order) = order.filter(|_| self.course.is_forward) {
+            let pace = result.busy.as_secs_f64() / order.span.len().max(1) as f64;
+            self.best_pace = Some(self.best_pace.map_or(pace, |best| best.min(pace)));
+        }
         if self.conclusion.task == Some(task) {
             self.conclusion.finish();
         } else if self.take_outputs(task, result.outputs).is_none() {

@@ -1,15 +1,15 @@
 //! What the follower does next. Times are counted from any one moment.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use contrail_graph::{
     Root,
-    link::stream::{Effort, Limits, Pace, StoredEpoch, Tip},
+    link::stream::{Effort, Limits, Pace, Published, Tip},
 };
 use contrail_machine::{InstructionCount, Span};
 
 use super::{
-    Assignment, Beginning, CATCHING_UP_FACTOR, Goal, Halt, Merged, Position, Report, Role,
+    Assignment, Beginning, CATCHING_UP_FACTOR, Chore, Goal, Halt, Merged, Position, Report,
     Settings, Step, Tidying, Urgency,
 };
 
@@ -23,6 +23,14 @@ const TRIFLE_DIVISOR: u64 = 64;
 const UNASKED_DIVISOR: u64 = 2;
 /// Queries wait for one length after another of a backlog this short, so no epoch of it is held back from them.
 const NEAR_EPOCHS: u64 = 8;
+/// What would take one thread longer than this to log is cut into pieces for the node's idle cores. They cost up to twice
+/// as much (`journal/live-answers.md`), so a logger that keeps up with its service works alone.
+const PIECE_TIME_AWAITED: Duration = Duration::from_millis(750);
+const PIECE_TIME_UNASKED: Duration = Duration::from_secs(4);
+/// The replay must run ahead plainly to each piece's start, so more would end no sooner.
+const PIECES_MAX: u32 = 8;
+/// Until the follower has measured it.
+const USUAL_SECONDS_PER_INSTRUCTION: f64 = 3e-9;
 /// A task ends after this long even if there is more to do. The queries that have come meanwhile then go first.
 const SHIFT_LASTS: Duration = Duration::from_secs(60);
 /// About what it logs in that time.
@@ -42,17 +50,23 @@ pub struct Course {
     tip: Tip,
     /// That of the tip. `None` until the first report.
     pub(super) root: Option<Root>,
+    /// How many of its volumes have no index.
+    pub(super) unindexed: usize,
     /// That of the follower's job, while there is one.
     shift: Option<Shift>,
     pub(super) position: Position,
-    /// What other workers have been asked to prepare, and is not published yet.
-    pub(super) spread: Option<Span>,
-    /// Of the stretches in that.
-    pub(super) stretch_ends: Vec<InstructionCount>,
-    /// In order. Like the merges, they are kept until they are published, since a task may be lost at any step.
-    pub(super) prepared: VecDeque<StoredEpoch>,
+    /// That of the job which links its backlog, while there is one. The follower has no task meanwhile.
+    pub(super) wave: Option<Urgency>,
+    pub(super) has_waves: bool,
+    /// Since when its waves have gone before the queries that came earlier.
+    pub(super) senior_since: Option<Duration>,
+    /// The most that one job could be given.
+    pub(super) cores: u32,
+    /// What waves have made needless since the last report.
+    unreported: Vec<String>,
     /// The spans of the merges that are under way.
     pub(super) merging: Vec<Span>,
+    /// They are kept until they are published, since a task may be lost at any step.
     pub(super) merges: Vec<PendingMerge>,
     /// What the tips since the last that was taken have made needless. `None` if there are no such tips.
     needless: Option<Vec<String>>,
@@ -71,6 +85,8 @@ struct Shift {
     /// When it was last seen to get on.
     active_at: Duration,
     cpu_time: Duration,
+    /// For a background task, how far it goes once queries have come. Its successor would first wait for its indexes.
+    serves_until: Option<InstructionCount>,
 }
 
 #[derive(Debug)]
@@ -88,11 +104,14 @@ impl Course {
             wants_report: tip.root().is_some(),
             tip,
             root: None,
+            unindexed: 0,
             shift: None,
             position: Position::default(),
-            spread: None,
-            stretch_ends: Vec::new(),
-            prepared: VecDeque::new(),
+            wave: None,
+            has_waves: true,
+            senior_since: None,
+            cores: 0,
+            unreported: Vec::new(),
             merging: Vec::new(),
             merges: Vec::new(),
             needless: None,
@@ -111,6 +130,9 @@ impl Course {
     pub fn aim(&mut self, goal: Goal, now: Duration) {
         if self.published_until() >= self.goal.span.end {
             self.patient_since = Some(now);
+        }
+        if self.backlog().len() < NEAR_EPOCHS * self.settings.epoch_instructions {
+            self.senior_since = None;
         }
         self.goal = goal;
     }
@@ -145,6 +167,7 @@ impl Course {
             && self.needless.is_none()
             && !self.has_work(now)
             && self.shift.is_none()
+            && self.wave.is_none()
             && self.merging.is_empty()
             && self.due_merge().is_none()
     }
@@ -173,14 +196,14 @@ impl Course {
                 && now >= shift.active_at + STARVED_AFTER
         };
         self.wants_report |= self.shift.take_if(is_starved).is_some();
-        if self.shift.is_some() || !self.has_work(now) {
+        if self.shift.is_some() || self.wave.is_some() || !self.has_work(now) {
             return None;
         }
-        self.shift =
-            Some(Shift { urgency, began_at: now, active_at: now, cpu_time: Duration::ZERO });
+        let (cpu_time, serves_until) = Default::default();
+        self.shift = Some(Shift { urgency, began_at: now, active_at: now, cpu_time, serves_until });
         let start = self.published_until().0;
         let end = start.saturating_add(EPOCHS_PER_SHIFT * super::EPOCH_INSTRUCTIONS);
-        Some(self.assign(Span::new(start, end), vec![Role::Follow], urgency))
+        Some(self.assign(Span::new(start, end), Chore::Follow, urgency))
     }
 
     /// Takes all that the follower's present job has cost.
@@ -194,6 +217,7 @@ impl Course {
 
     pub fn end_shift(&mut self) {
         self.shift = None;
+        self.wants_report |= self.unindexed > 0;
     }
 
     /// For a task that starts, and whose executor may or may not be the last one's.
@@ -203,24 +227,24 @@ impl Course {
         Beginning { tip: self.tip.clone(), at: self.published_until() }
     }
 
-    /// `None` if there is nothing to do now.
-    pub fn next_step(&mut self, position: Position, now: Duration) -> Option<Step> {
+    /// `None` if there is nothing to do now. The follower's node has so many cores that no task uses.
+    pub fn next_step(
+        &mut self,
+        position: Position,
+        idle_cores: u32,
+        now: Duration,
+    ) -> Option<Step> {
         self.note_call(now);
         self.position = position;
-        // A task of another class takes over, but only between two epochs.
-        let is_over = |shift: Shift| match shift.urgency {
-            Urgency::Background if self.goal.is_awaited => true,
-            Urgency::Slight if self.urgency() != Urgency::Slight => true,
-            _ => now >= shift.began_at + SHIFT_LASTS,
-        };
-        if self.shift.is_none_or(is_over) {
-            // Another task must follow, for the epochs that this one has logged and not named.
+        let epoch = self.next_epoch(idle_cores, now);
+        // Somebody may be waiting for the epoch that is held back.
+        if epoch == Some(Step::Flush) {
+            return epoch;
+        } else if self.is_shift_over(now) {
+            // Another task must follow, for what this one has logged and may not publish.
             self.wants_report |= position.logged_until > self.published_until();
             return Some(Step::End);
-        }
-        let epoch = self.next_epoch(now);
-        // Somebody may be waiting for the epoch that is held back.
-        if !self.wants_tidying() || epoch == Some(Step::Flush) {
+        } else if !self.wants_tidying() {
             return epoch;
         }
         let merged = self.merges.iter_mut().find(|merge| !merge.is_handed_over).map(|merge| {
@@ -233,7 +257,7 @@ impl Course {
 
     pub fn note_report(&mut self, report: Report, now: Duration) {
         self.note_call(now);
-        let Report { tip, root, mut needless, cpu_time, serial_time } = report;
+        let Report { tip, root, unindexed, mut needless, cpu_time, serial_time, .. } = report;
         let before = self.published_until();
         self.tip = tip;
         let end = self.published_until();
@@ -242,31 +266,61 @@ impl Course {
         }
         let run_time = self.goal.run_time_of(end.0.saturating_sub(before.0));
         self.pace.add(Effort { run_time, cpu_time, serial_time });
-        while let Some(epoch) = self.prepared.pop_front_if(|epoch| epoch.span.end <= end) {
-            needless.extend(epoch.objects());
-        }
-        self.spread.take_if(|spread| spread.end <= end);
-        self.stretch_ends.retain(|&stretch_end| stretch_end > end);
+        needless.append(&mut self.unreported);
         self.merges.retain(|PendingMerge { merged, is_handed_over }| {
             !is_handed_over || root.volumes.contains(&merged.job.inputs[0])
         });
-        self.root = Some(root);
+        (self.root, self.unindexed) = (Some(root), unindexed);
         self.needless.get_or_insert_default().append(&mut needless);
     }
 
-    pub(super) fn assign(&self, span: Span, roles: Vec<Role>, urgency: Urgency) -> Assignment {
+    /// Goes on from the tip of a wave. Returns how many instructions that has added.
+    pub(super) fn adopt(&mut self, Published { tip, needless }: Published, now: Duration) -> u64 {
+        let before = self.published_until();
+        (self.tip, self.patient_since, self.wants_report) = (tip, Some(now), true);
+        self.unreported.extend(needless);
+        self.position = Position { logged_until: self.published_until(), ..Position::default() };
+        self.published_until().0.saturating_sub(before.0)
+    }
+
+    /// Whether it has no task, and none is due.
+    pub(super) fn is_follower_still(&self, now: Duration) -> bool {
+        self.shift.is_none() && !self.has_work(now)
+    }
+
+    /// A successor publishes a short epoch first, so that queries go on waiting and a row of losses leaves progress.
+    pub(super) fn is_first_epoch(&self) -> bool {
+        let end = self.published_until().0.saturating_add(self.settings.epoch_instructions);
+        let is_new = self.patient_since.is_none() && self.tip.root().is_some();
+        is_new && self.position.logged_until.0 <= end
+    }
+
+    pub(super) fn assign(&self, span: Span, chore: Chore, urgency: Urgency) -> Assignment {
         let (goal, budget) = (self.goal, self.settings.budget);
         let earned =
             goal.recorded_since(goal.span.start).saturating_mul(budget.bytes_per_recorded_byte);
         let bytes_max = earned.saturating_add(budget.spare_bytes);
-        Assignment { goal, roles, span, bytes_max, urgency }
+        Assignment { goal, chore, span, bytes_max, urgency }
+    }
+
+    /// A task of another class takes over, but only between two epochs.
+    fn is_shift_over(&mut self, now: Duration) -> bool {
+        let (urgency, at, goal) = (self.urgency(), self.position.logged_until, self.goal);
+        let is_near = self.backlog().len() < 2 * self.settings.epoch_instructions;
+        self.shift.as_mut().is_none_or(|shift| match shift.urgency {
+            Urgency::Background if goal.is_awaited => {
+                !is_near || at >= *shift.serves_until.get_or_insert(goal.span.end)
+            }
+            Urgency::Slight if urgency != Urgency::Slight => true,
+            _ => now >= shift.began_at + SHIFT_LASTS,
+        })
     }
 
     fn urgency(&self) -> Urgency {
         self.settings.urgency_of(self.backlog(), self.goal.is_awaited)
     }
 
-    fn backlog(&self) -> Span {
+    pub(super) fn backlog(&self) -> Span {
         Span { start: self.published_until(), end: self.goal.span.end }
     }
 
@@ -274,7 +328,7 @@ impl Course {
         self.shift.iter_mut().for_each(|shift| shift.active_at = now);
     }
 
-    fn published_until(&self) -> InstructionCount {
+    pub(super) fn published_until(&self) -> InstructionCount {
         self.tip.root().map_or(self.goal.span.start, |root| root.span.end)
     }
 
@@ -284,7 +338,7 @@ impl Course {
     }
 
     fn has_work(&self, now: Duration) -> bool {
-        self.wants_tidying() || self.next_epoch(now).is_some()
+        self.wants_tidying() || self.next_epoch(0, now).is_some()
     }
 
     fn wants_tidying(&self) -> bool {
@@ -293,23 +347,19 @@ impl Course {
             || (self.kept_from() > self.expired_until && self.tip.root().is_some())
     }
 
-    fn next_epoch(&self, now: Duration) -> Option<Step> {
-        let (Position { logged_until: at, holds_epoch }, goal) = (self.position, &self.goal);
-        let spread = self.spread.filter(|spread| at < spread.end);
-        if spread.is_some_and(|spread| at >= spread.start) {
-            let next = self.prepared.iter().find(|epoch| epoch.span.start == at);
-            return if holds_epoch { Some(Step::Flush) } else { next.cloned().map(Step::Take) };
+    fn next_epoch(&self, idle_cores: u32, now: Duration) -> Option<Step> {
+        let (Position { logged_until: at, holds_epoch, .. }, goal) = (self.position, &self.goal);
+        if self.wants_wave() {
+            return holds_epoch.then_some(Step::Flush);
         }
-        let left = spread.map_or(goal.span.end, |spread| spread.start).0.saturating_sub(at.0);
+        let left = goal.span.end.0.saturating_sub(at.0);
         let epoch = self.settings.epoch_instructions;
         let is_overdue = self.backlog().len() < epoch / TRIFLE_DIVISOR
             || self.patient_since.is_none_or(|since| now >= since + PATIENCE);
         let is_wanted = goal.is_awaited || goal.is_last || is_overdue;
         // Whoever waits for the end of a long backlog gains nothing by an early flush.
         let is_near = left < NEAR_EPOCHS * epoch;
-        // A successor publishes a short epoch first, so that queries go on waiting and a row of losses leaves progress.
-        let is_new = self.patient_since.is_none() && self.tip.root().is_some();
-        let is_first = is_new && at.0 <= self.published_until().0.saturating_add(epoch);
+        let is_first = self.is_first_epoch();
         let is_urgent = is_first || is_near && (goal.is_awaited || is_overdue);
         if holds_epoch && (is_wanted && left == 0 || is_urgent) {
             return Some(Step::Flush);
@@ -319,9 +369,25 @@ impl Course {
             true => left,
             false => (left / 2).min(CATCHING_UP_FACTOR * epoch),
         };
-        let is_due = is_wanted || spread.is_some() || left >= epoch / UNASKED_DIVISOR;
-        let until = InstructionCount(at.0 + len);
-        (is_due && len > 0).then_some(Step::Log { length: goal.length, until })
+        let is_due = is_wanted || left >= epoch / UNASKED_DIVISOR;
+        (is_due && len > 0).then(|| self.log_step(len, is_near && goal.is_awaited, idle_cores))
+    }
+
+    /// For up to `len` instructions.
+    fn log_step(&self, mut len: u64, is_awaited: bool, idle_cores: u32) -> Step {
+        let (Position { logged_until, seconds_per_instruction, .. }, epoch) =
+            (self.position, self.settings.epoch_instructions);
+        let time = if is_awaited { PIECE_TIME_AWAITED } else { PIECE_TIME_UNASKED };
+        let each = seconds_per_instruction.unwrap_or(USUAL_SECONDS_PER_INSTRUCTION);
+        let piece = ((time.as_secs_f64() / each) as u64).max(epoch / TRIFLE_DIVISOR).max(1);
+        let pieces = len.div_ceil(piece).min(PIECES_MAX.min(idle_cores.saturating_add(1)).into());
+        if is_awaited {
+            // The queries that have waited longest need only the start, and the later steps can begin on that.
+            let most = pieces.saturating_mul(piece.max(epoch / UNASKED_DIVISOR));
+            len = len.div_ceil(len.div_ceil(most));
+        }
+        let until = InstructionCount(logged_until.0 + len);
+        Step::Log { length: self.goal.length, until, pieces: pieces as u32 }
     }
 }
 
@@ -363,10 +429,56 @@ mod tests {
     #[test]
     fn a_shift_that_is_ended_before_it_has_published_its_last_epoch_has_a_successor() {
         let mut course = in_background_shift();
-        let position = Position { logged_until: GOAL.span.end, holds_epoch: false };
-        assert_eq!(course.next_step(position, SHIFT_LASTS), Some(Step::End));
+        let position = Position { logged_until: GOAL.span.end, ..Position::default() };
+        assert_eq!(course.next_step(position, 0, SHIFT_LASTS), Some(Step::End));
         course.end_shift();
         assert!(course.begin_shift(SHIFT_LASTS).is_some());
+    }
+
+    #[test]
+    fn a_shift_that_leaves_a_segment_with_no_index_has_a_successor() {
+        for unindexed in [0, 1] {
+            let mut course = in_background_shift();
+            course.aim(Goal { span: Span::new(0, 0), ..GOAL }, Duration::ZERO);
+            let (tip, root, needless, withholds_objects, cpu_time, serial_time) =
+                Default::default();
+            let report =
+                Report { tip, root, unindexed, needless, withholds_objects, cpu_time, serial_time };
+            course.note_report(report, Duration::ZERO);
+            course.end_shift();
+            assert_eq!(course.begin_shift(Duration::ZERO).is_some(), unindexed > 0);
+        }
+    }
+
+    #[test]
+    fn logging_is_cut_into_pieces_only_if_it_is_slow_and_awaited_and_cores_are_idle() {
+        for (seconds, is_awaited, idle_cores, expected) in
+            [(0.5, true, 7, 1), (2.0, false, 7, 1), (2.0, true, 7, 3), (2.0, true, 1, 2)]
+        {
+            let mut course = in_background_shift();
+            course.aim(Goal { is_awaited, ..GOAL }, Duration::ZERO);
+            let seconds_per_instruction = Some(seconds / EPOCH as f64);
+            let position = Position { seconds_per_instruction, ..Position::default() };
+            let step = course.next_step(position, idle_cores, Duration::ZERO);
+            assert!(
+                matches!(step, Some(Step::Log { pieces, .. }) if pieces == expected),
+                "{step:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn waves_that_never_catch_up_let_waiting_queries_go_first_every_few_minutes() {
+        let goal = Goal { span: Span::new(0, 1000 * EPOCH), is_awaited: true, ..GOAL };
+        let mut course = Course::new(Tip::default(), goal, in_background_shift().settings);
+        course.note_cores(8);
+        let is_senior = |minute: u64| {
+            let wave = course.begin_wave(Duration::from_secs(60 * minute)).unwrap();
+            course.end_wave();
+            wave.urgency == Urgency::Senior
+        };
+        let expected = [true, true, true, true, false];
+        assert_eq!(Vec::from_iter((0..10).map(is_senior)), expected.repeat(2));
     }
 
     #[test]
@@ -374,6 +486,6 @@ mod tests {
         let (mut course, now) = (in_background_shift(), Duration::ZERO);
         course.aim(Goal { span: Span::new(0, 0), ..GOAL }, now);
         course.aim(Goal { span: Span::new(0, EPOCH * 3 / 4), ..GOAL }, now);
-        assert!(matches!(course.next_step(Position::default(), now), Some(Step::Log { .. })));
+        assert!(matches!(course.next_step(Position::default(), 0, now), Some(Step::Log { .. })));
     }
 }

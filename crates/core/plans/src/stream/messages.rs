@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use contrail_graph::{
     Root, Volume,
-    link::stream::{MergeJob, StoredEpoch, Tip},
+    link::stream::{MergeJob, Tip},
 };
-use contrail_machine::{InstructionCount, Span};
+use contrail_machine::InstructionCount;
 use serde::{Deserialize, Serialize};
 
 /// What one task of a stream is to do. The objects that it stores have names below `folder`.
@@ -21,8 +21,6 @@ pub struct Request {
 pub enum Role {
     /// Does the [`Step`]s that the front gives it, until there are none. It must run on the stream's own node.
     Follow,
-    /// Finds a [`Stretch`].
-    Prepare(Span),
     /// Finds the merged [`Volume`].
     Merge(MergeJob),
 }
@@ -49,21 +47,22 @@ pub struct Beginning {
 pub struct Position {
     pub logged_until: InstructionCount,
     pub holds_epoch: bool,
+    /// What one thread has lately taken to log an instruction, if this executor has logged any.
+    pub seconds_per_instruction: Option<f64>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
-    /// Logs one epoch, and holds it back to look ahead.
+    /// Logs an epoch on each of so many threads, and holds the last back to look ahead.
     Log {
         length: [u8; 32],
         until: InstructionCount,
+        pieces: u32,
     },
     /// Publishes the epoch that is held back.
     Flush,
-    /// Publishes an epoch that another worker has prepared.
-    Take(StoredEpoch),
     Tidy(Box<Tidying>),
-    /// Ends the task, once all that it has named is published.
+    /// Ends the task, once all that it does not hold back is published. It begins no more indexes.
     End,
 }
 
@@ -85,15 +84,12 @@ pub struct Merged {
 pub struct Report {
     pub tip: Tip,
     pub root: Root,
+    /// So many of the newest volumes have no index yet.
+    pub unindexed: usize,
     pub needless: Vec<String>,
-    /// Since the last report: of all threads, and of the one that publishes.
+    /// Whether the task still reads objects that are in neither the tip nor that list.
+    pub withholds_objects: bool,
+    /// Since the last report: of all threads, and of the one that names.
     pub cpu_time: Duration,
     pub serial_time: Duration,
-}
-
-/// The epochs between two checkpoints.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Stretch {
-    pub epochs: Vec<StoredEpoch>,
-    pub cpu_time: Duration,
 }

@@ -11,17 +11,15 @@ mod worker_tests;
 
 use std::time::Duration;
 
-use contrail_graph::link::stream::{Budget, Verdict};
+use contrail_graph::link::stream::{Budget, MergeJob, Tip, Verdict};
 use contrail_machine::{InstructionCount, Span};
 use contrail_scheduler::{Failure, Layout, Series};
 
 pub use self::{
     course::Course,
-    messages::{
-        Beginning, FollowerCall, Merged, Position, Report, Request, Role, Step, Stretch, Tidying,
-    },
+    messages::{Beginning, FollowerCall, Merged, Position, Report, Request, Role, Step, Tidying},
 };
-use crate::{Duty, Job, Method};
+use crate::{Backlog, Duty, Job, Method};
 
 /// The measure of a follower's epochs: four seconds at the design's rate.
 /// Shorter ones make a larger graph, and longer ones a longer wait for the first query (`journal/followers.md`).
@@ -71,12 +69,21 @@ pub enum Halt {
 #[derive(Debug)]
 pub struct Assignment {
     pub goal: Goal,
-    /// One for each task, and all of one kind.
-    pub roles: Vec<Role>,
+    pub chore: Chore,
     /// About what it covers.
     span: Span,
     bytes_max: u64,
     urgency: Urgency,
+}
+
+#[derive(Debug)]
+pub enum Chore {
+    /// The follower's task.
+    Follow,
+    /// One task, which finds the merged volume.
+    Merge(MergeJob),
+    /// Waves that go on from this tip. Their answer is for [`Course::note_wave`].
+    Wave(Tip),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +92,8 @@ enum Urgency {
     Background,
     /// Queries wait for it.
     Awaited,
+    /// They do, and it counts as having come before all others.
+    Senior,
     /// It is so little work that no query would gain by putting it off.
     Slight,
 }
@@ -110,36 +119,40 @@ impl Settings {
 }
 
 impl Assignment {
-    pub fn duty(&self) -> Duty {
-        match self.roles[0] {
-            Role::Follow => Duty::Follow,
-            Role::Prepare(_) => Duty::PrepareAhead,
-            Role::Merge(_) => Duty::MergeVolumes,
-        }
-    }
-
-    /// `layout` may be that of any length of the series' run.
+    /// For a wave, `layout` must be that of the goal's length. Otherwise it may be that of any length of the series' run.
     pub fn job(&self, series: Series, layout: &Layout, means: &Means) -> Job {
-        let (duty, &Means { logger_bytes, memory_bytes, .. }) = (self.duty(), means);
-        let encode = |role: &Role| {
-            let request =
-                Request { folder: means.folder.clone(), logger_bytes, role: role.clone() };
-            postcard::to_stdvec(&request).expect("it has only plain fields").into()
+        let job = match &self.chore {
+            Chore::Follow => {
+                let mut job = self.job_of_one_task(Role::Follow, series, layout, means);
+                // An executor is reused only within its run. Under a name of its own, no query takes this one.
+                let name = [&series.run[..], series.policy.name().as_bytes()].concat();
+                job.series.run = blake3::hash(&name).into();
+                job
+            }
+            Chore::Merge(merge) => {
+                self.job_of_one_task(Role::Merge(merge.clone()), series, layout, means)
+            }
+            Chore::Wave(tip) => {
+                let backlog = Backlog { tip: tip.clone(), folder: means.folder.clone() };
+                Job::of_backlog((series, layout.clone()), self.span, self.bytes_max, backlog)
+            }
         };
-        let requests = self.roles.iter().map(encode).collect();
-        let method = Method::Follow { duty, requests, memory_bytes, bytes_max: self.bytes_max };
-        let layout = Layout { recording: self.goal.length, checkpoints: Vec::new(), ..*layout };
-        let mut job = Job { graph: series.run, ..Job::follow(series, layout, self.span, method) };
-        if duty == Duty::Follow {
-            // An executor is reused only within its run. Under a name of its own, no query takes this one.
-            let name = [&series.run[..], series.policy.name().as_bytes()].concat();
-            job.series.run = blake3::hash(&name).into();
-        }
         match self.urgency {
             Urgency::Background => job,
             Urgency::Awaited => job.awaited(),
+            Urgency::Senior => Job { is_senior: true, ..job.awaited() },
             Urgency::Slight => job.slight(),
         }
+    }
+
+    fn job_of_one_task(&self, role: Role, series: Series, layout: &Layout, means: &Means) -> Job {
+        let duty = if matches!(role, Role::Follow) { Duty::Follow } else { Duty::MergeVolumes };
+        let &Means { logger_bytes, memory_bytes, .. } = means;
+        let request = Request { folder: means.folder.clone(), logger_bytes, role };
+        let requests = vec![crate::encode(&request).into()];
+        let method = Method::Follow { duty, requests, memory_bytes, bytes_max: self.bytes_max };
+        let layout = Layout { recording: self.goal.length, checkpoints: Vec::new(), ..*layout };
+        Job { graph: series.run, ..Job::follow(series, layout, self.span, method) }
     }
 }
 

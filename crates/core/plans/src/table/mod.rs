@@ -1,4 +1,4 @@
-//! The tasks of a pass over summaries, or of a link: a table with a row for each epoch and a column for each stage, and after it the
+//! The tasks of a pass over summaries, or that prepare a link's epochs: a table with a row for each epoch and a column for each stage, and after it the
 //! final steps, which gather from all epochs.
 //!
 //! It works as `make` does. From the outputs that the client lacks it derives what is *needed*, and
@@ -7,7 +7,6 @@
 
 mod outcomes;
 mod planning;
-mod shards;
 mod visits;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -17,7 +16,6 @@ use contrail_scheduler::{
     Blob, Direction, EpochView, NodeId, PlanContext, PlanReport, Stored, TaskId,
 };
 
-pub(crate) use self::shards::Batch;
 use crate::{Job, Method, Stage, slot::Slot};
 
 #[derive(Debug)]
@@ -35,12 +33,10 @@ pub(crate) struct Table {
     pub(crate) takes_epochs_singly: bool,
     /// For each serial stage, what it handed on at some of those cuts.
     pub(crate) carried: Vec<BTreeMap<InstructionCount, Blob>>,
-    /// For each sharded stage, its batches so far, in the order of its scans and with no gaps.
-    pub(crate) batches: Vec<Vec<Batch>>,
-    /// The merge, or the steps that index and publish a graph.
+    /// The merge, if there is one.
     pub(crate) finals: Vec<Slot>,
-    /// Whether its tasks put in the store what would be a file.
-    pub(crate) saves: bool,
+    /// The cuts in this span are kept even if nothing in the table rests on them.
+    pub(crate) pinned: Option<Span>,
     pub(crate) tasks: BTreeMap<TaskId, Target>,
 }
 
@@ -61,8 +57,6 @@ pub(crate) struct Cell {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Target {
     Stage(usize, Span),
-    /// One shard of a sharded stage's batch.
-    Shard(usize, Span, usize),
     Final(usize),
 }
 
@@ -78,9 +72,8 @@ impl Table {
             cells: Vec::from_iter((!span.is_empty()).then(|| Cell::new(span, stages))),
             takes_epochs_singly: false,
             carried: vec![BTreeMap::new(); stages.len()],
-            batches: stages.iter().map(|_| Vec::new()).collect(),
             finals: vec![Slot::default(); final_steps],
-            saves: false,
+            pinned: None,
             tasks: BTreeMap::new(),
         }
     }
@@ -135,22 +128,7 @@ impl Table {
     }
 
     fn slots(&self) -> impl Iterator<Item = &Slot> {
-        self.slots_with_columns().map(|(_, slot)| slot)
-    }
-
-    /// Each with the index of its stage, or one past the last for a final step.
-    pub(crate) fn slots_with_columns(&self) -> impl Iterator<Item = (usize, &Slot)> {
-        let shards = self.batches.iter().enumerate().flat_map(|(stage, batches)| {
-            batches.iter().flat_map(|batch| &batch.shards).map(move |slot| (stage, slot))
-        });
-        let finals = self.finals.iter().map(|slot| (self.stages.len(), slot));
-        self.cells.iter().flat_map(|cell| cell.slots.iter().enumerate()).chain(shards).chain(finals)
-    }
-
-    /// In the order of [`Table::slots`].
-    pub(crate) fn slots_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
-        let shards = self.batches.iter_mut().flatten().flat_map(|batch| &mut batch.shards);
-        self.cells.iter_mut().flat_map(|cell| &mut cell.slots).chain(shards).chain(&mut self.finals)
+        self.cells.iter().flat_map(|cell| &cell.slots).chain(&self.finals)
     }
 
     /// The indexes of the cells that overlap `span`.
@@ -193,7 +171,6 @@ impl Table {
     pub(crate) fn slots_of(&mut self, target: Target) -> Vec<&mut Slot> {
         match target {
             Target::Final(index) => vec![&mut self.finals[index]],
-            Target::Shard(stage, span, shard) => vec![&mut self.batch(stage, span).shards[shard]],
             Target::Stage(stage, span) => {
                 let cells = self.cells_in(span);
                 self.cells[cells].iter_mut().map(|cell| &mut cell.slots[stage]).collect()
@@ -227,8 +204,6 @@ impl Table {
         for slot in self.slots_of(target) {
             slot.clear(context);
         }
-
-        self.note_shard(target);
     }
 }
 

@@ -14,7 +14,7 @@ impl Table {
         self.slots_of(self.tasks[&task]).swap_remove(0).add_text(text);
     }
 
-    /// Returns the task's stage and span, unless it was a shard or a final step.
+    /// Returns the task's stage and span, unless it was a final step.
     pub(crate) fn finish(
         &mut self,
         task: TaskId,
@@ -23,17 +23,18 @@ impl Table {
     ) -> Result<Option<(Stage, Span)>, Failure> {
         let TaskResult { mut outputs, is_routine, .. } = result;
         let target = self.tasks.remove(&task).expect("it is this table's");
-        let end = outputs.iter().position(|output| matches!(output, Output::Carried { .. }));
-        let mut rest = outputs.split_off(end.unwrap_or(outputs.len())).into_iter();
-        let carried = rest.next();
+        let handover = outputs.iter().position(|output| matches!(output, Output::Carried { .. }));
+        let carried = handover.map(|index| outputs.remove(index));
         let kind = match target {
-            Target::Stage(stage, _) | Target::Shard(stage, ..) => Some(self.stages[stage]),
+            Target::Stage(stage, _) => Some(self.stages[stage]),
             Target::Final(_) => None,
         };
         let mut slots = self.slots_of(target);
         if kind.is_some_and(|kind| kind.direction() == Direction::Backward) {
             slots.reverse();
         }
+        let own = if carried.is_some() { slots.len().min(outputs.len()) } else { outputs.len() };
+        let rest = outputs.split_off(own).into_iter();
         let is_well_formed = (outputs.is_empty() || outputs.len() == slots.len())
             && carried.is_some() == kind.is_some_and(Stage::is_serial);
         let mut outputs = outputs.into_iter();
@@ -45,10 +46,6 @@ impl Table {
         }
         if !is_well_formed {
             return Err(Failure::Crashed("a task made the wrong number of outputs".into()));
-        }
-        if let (Target::Shard(..), Some(Output::Carried { blob, .. })) = (target, &carried) {
-            self.slots_of(target)[0].blobs.push(blob.clone());
-            self.note_shard(target);
         }
         let (Target::Stage(stage, span), Some(kind)) = (target, kind) else { return Ok(None) };
         self.delete_spent_inputs(stage, span, context);
@@ -72,11 +69,6 @@ impl Table {
                 if has_lost(&self.cells[index].slots[stage]) {
                     self.erase(Target::Stage(stage, self.cells[index].span), context);
                 }
-            }
-        }
-        for target in self.shard_targets() {
-            if has_lost(self.slots_of(target)[0]) {
-                self.erase(target, context);
             }
         }
         for index in 0..self.finals.len() {
@@ -107,18 +99,14 @@ impl Table {
         }
     }
 
-    /// Deletes the files that only `stage` had yet to read. A shard that is lost has to cross every epoch
-    /// again, so a link keeps what that needs, unless it can be made again without a summary.
+    /// Deletes the files that only `stage` had yet to read.
     fn delete_spent_inputs(&mut self, stage: usize, span: Span, context: &mut PlanContext) {
         let (job, kind) = (self.job.clone(), self.stages[stage]);
         let is_read_later = |input: &usize| {
             let mut later = self.stages[stage + 1..].iter();
             later.any(|later| job.inputs_of(*later).any(|other| other == *input))
         };
-        let spent: Vec<usize> = match kind {
-            Stage::WriteSegment => job.inputs_of(Stage::NameEntries).collect(),
-            _ => job.inputs_of(kind).filter(|input| !is_read_later(input)).collect(),
-        };
+        let spent = Vec::from_iter(job.inputs_of(kind).filter(|input| !is_read_later(input)));
         for input in spent {
             for slot in self.slots_of(Target::Stage(input, span)) {
                 if slot.is_done && slot.blobs.iter().any(|blob| blob.stored().is_some()) {

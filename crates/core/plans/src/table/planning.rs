@@ -33,7 +33,7 @@ impl Table {
         }
         let wanted =
             self.cells.iter().zip(&needs).filter_map(|(cell, &needs)| {
-                Some((cell.span, self.first_reader(needs)?.direction()))
+                Some((cell.span, self.first_needed(needs)?.direction()))
             });
         let clip = |(span, direction): (Span, Direction)| {
             (
@@ -50,7 +50,7 @@ impl Table {
             is_joined
         });
         // The last pass sets the order. What an earlier one must do again is due only when that arrives.
-        let last = self.stages.iter().rfind(|stage| stage.reads_summary());
+        let last = self.stages.last();
         if last.is_some_and(|stage| stage.direction() == Direction::Backward) {
             wants.reverse();
         }
@@ -69,9 +69,8 @@ impl Table {
         let mut busy = BTreeSet::new();
         for (stage, kind) in self.stages.iter().enumerate() {
             match kind.shape().tasks {
-                Tasks::Sharded => self.start_batches(stage, needs, context),
                 Tasks::Chain => self.start_visits(stage, needs, context),
-                Tasks::Single | Tasks::Grouped | Tasks::Urgent => {
+                Tasks::Single | Tasks::Grouped => {
                     let may_start = may_write_ahead || *kind != Stage::Rows;
                     for step in 0..self.cells.len() {
                         let index = kind.direction().index(step, self.cells.len());
@@ -88,11 +87,11 @@ impl Table {
     }
 
     /// Forgets the cuts on which nothing rests any more, so that later replays need not keep them.
-    pub(crate) fn join_blank_cells(&mut self) {
-        let batches = &self.batches;
+    fn join_blank_cells(&mut self) {
+        let pinned = self.pinned;
         let is_blank = |cell: &Cell| {
             cell.summary.is_none()
-                && !batches.iter().flatten().any(|batch| batch.span.overlaps(cell.span))
+                && pinned.is_none_or(|pinned| !pinned.overlaps(cell.span))
                 && cell.slots.iter().all(|slot| !slot.is_done && slot.task.is_none())
         };
         let carried = &self.carried;
@@ -120,10 +119,6 @@ impl Table {
             *needs = (Needs::from(!cell.is_delivered) << last) & !done;
         }
         for (stage, &kind) in self.stages.iter().enumerate().rev() {
-            if kind.is_sharded() {
-                self.need_batches(stage, &done, &mut needs);
-                continue;
-            }
             let (direction, count) = (kind.direction(), self.cells.len());
             let (inputs, is_serial) = (self.inputs[stage], kind.is_serial());
             for step in (0..count).rev() {
@@ -149,10 +144,8 @@ impl Table {
         self.cells.iter().map(bits).collect()
     }
 
-    /// The first of the needed stages that reads the summary.
-    fn first_reader(&self, needs: Needs) -> Option<Stage> {
-        let needed = (0..).zip(self.stages).filter(|(index, _)| needs >> index & 1 == 1);
-        needed.map(|(_, stage)| *stage).find(|stage| stage.reads_summary())
+    fn first_needed(&self, needs: Needs) -> Option<Stage> {
+        bits_of(needs).next().map(|stage| self.stages[stage])
     }
 
     /// What a serial stage brings to the `step`th cell on its way.
@@ -168,7 +161,7 @@ impl Table {
         let mut has_changed = false;
         for index in (0..self.cells.len()).rev() {
             let cell = &self.cells[index];
-            if cell.summary.is_some() || self.first_reader(needs[index]).is_none() {
+            if cell.summary.is_some() || self.first_needed(needs[index]).is_none() {
                 continue;
             }
             let (span, is_delivered, tiling) = (cell.span, cell.is_delivered, context.tiling());
@@ -196,10 +189,6 @@ impl Table {
             }
             pieces.push(piece(Span { start, end: within.end }));
             pieces.retain(|piece| !piece.span.is_empty());
-            // The first cell to change is the latest, and its dependents include those of the others.
-            if self.job.is_link() && !has_changed {
-                self.erase_dependents(span, context);
-            }
             (0..self.stages.len())
                 .for_each(|stage| self.erase(Target::Stage(stage, span), context));
             self.cells.splice(index..=index, pieces);
@@ -217,9 +206,7 @@ impl Table {
     /// The same, but for the outputs of earlier stages.
     pub(super) fn is_open(&self, index: usize, stage: usize, needs: &[Needs]) -> bool {
         let cell = &self.cells[index];
-        needs[index] >> stage & 1 == 1
-            && cell.slots[stage].task.is_none()
-            && (cell.summary.is_some() || !self.stages[stage].reads_summary())
+        needs[index] >> stage & 1 == 1 && cell.slots[stage].task.is_none() && cell.summary.is_some()
     }
 
     pub(super) fn input(&self, index: usize, stage: usize) -> EpochInput {
@@ -229,29 +216,16 @@ impl Table {
             let blob = self.output(cell, input);
             is_unlaunched |= blob.is_none();
             assert!(blob.is_some() || self.can_launch_in_visit(cell, input), "the stage is ready");
-            let blob = blob.unwrap_or(Blob::EMPTY);
-            match kind.items_of(self.stages[input]) {
-                Some(items) => blobs.extend(items.iter().map(|&item| blob.item(item))),
-                None if self.stages[input].is_sharded() => {
-                    blobs.extend(self.items_at(input, index))
-                }
-                None => blobs.push(blob),
-            }
+            blobs.push(blob.unwrap_or(Blob::EMPTY));
         }
-        EpochInput {
-            span: cell.span,
-            summary: cell.summary.filter(|_| kind.reads_summary()),
-            blobs,
-            is_unlaunched,
-        }
+        EpochInput { span: cell.span, summary: cell.summary, blobs, is_unlaunched }
     }
 
-    /// The node that has the files that the stage reads at the cell, other than the shards' items.
+    /// The node that has the files that the stage reads at the cell.
     pub(super) fn home(&self, index: usize, stage: usize) -> Option<NodeId> {
         let (cell, kind) = (&self.cells[index], self.stages[stage]);
         let file = |input: usize| cell.slots[input].blobs.first()?.stored();
-        let summary = cell.summary.filter(|_| kind.reads_summary());
-        summary.or_else(|| self.job.inputs_of(kind).find_map(file)).map(|file| file.node)
+        cell.summary.or_else(|| self.job.inputs_of(kind).find_map(file)).map(|file| file.node)
     }
 
     /// Starts a task at the `step`th cell, if it can. It takes later cells too while they are on its node.
@@ -265,10 +239,8 @@ impl Table {
     ) {
         let (kind, count) = (self.stages[stage], self.cells.len());
         let (direction, first) = (kind.direction(), kind.direction().index(step, count));
-        let feeds_scan = kind.shape().tasks == Tasks::Urgent;
-        let is_urgent = feeds_scan || kind == Stage::Rows && self.is_next_section(first);
-        let needs_store = self.saves || kind == Stage::WriteSegment;
-        let home = self.home(first, stage).map(|worker| Home { worker, needs_store });
+        let is_urgent = kind == Stage::Rows && self.is_next_section(first);
+        let home = self.home(first, stage).map(|worker| Home { worker, needs_store: false });
         if !is_urgent && busy.contains(&home) {
             return;
         }
@@ -296,11 +268,14 @@ impl Table {
             instructions += self.cells[*index].span.len();
             *index == first || instructions <= instructions_max
         };
-        let cells = self.ready_cells((stage, step), worker, needs).take_while(fits);
+        let cells = self
+            .ready_cells((stage, step), worker, needs)
+            .take(EPOCHS_PER_TASK_MAX)
+            .take_while(fits);
         let epochs = cells.map(|index| self.input(index, stage)).collect();
-        let work = Work::Epochs { stage: kind, epochs, carried: None, saves: self.saves };
+        let work = Work::Epochs { stage: kind, epochs, carried: None };
         let span = work.span().expect("it has an epoch");
-        let rank = if feeds_scan { 1 } else { direction.rank(span) };
+        let rank = direction.rank(span);
         self.start(
             Target::Stage(stage, span),
             work,
@@ -327,7 +302,7 @@ impl Table {
             self.is_ready(index, stage, needs)
                 && self.home(index, stage).is_none_or(|home| home == worker)
         });
-        let epochs_max = if self.takes_epochs_singly { 1 } else { EPOCHS_PER_TASK_MAX };
+        let epochs_max = if self.takes_epochs_singly { 1 } else { usize::MAX };
         [direction.index(step, count)].into_iter().chain(later).take(epochs_max)
     }
 
@@ -368,7 +343,6 @@ impl Table {
             Target::Stage(stage, span) => {
                 RetryKey { cut: self.stages[stage].direction().entry(span).0, index: 0 }
             }
-            Target::Shard(_, span, shard) => RetryKey { cut: span.start.0, index: shard },
             Target::Final(index) => RetryKey { cut: 0, index },
         });
         let id = context.start(work.into_spec(&self.job), Placement { retry_key, ..placement });

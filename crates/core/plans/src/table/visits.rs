@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Stage, Work,
     stage::Tasks,
-    tuning::{EPOCHS_PER_TASK_MAX, FIRST_VISIT_EPOCHS, VISITS_AHEAD_MAX},
+    tuning::{EPOCHS_PER_VISIT_MAX, FIRST_VISIT_EPOCHS, VISITS_AHEAD_MAX},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +41,7 @@ impl Table {
         for TaskInfo { worker, awaits, .. } in self.tasks.keys().map(|&task| context.task(task)) {
             *ahead.entry(worker).or_default() += usize::from(awaits.is_some());
         }
-        let needs_store = self.saves;
+        let needs_store = false;
         for step in 0..count {
             if !self.is_open(index(step), stage, needs) {
                 continue;
@@ -68,13 +68,9 @@ impl Table {
                 (Some(earlier), is_fit.then_some(home.worker))
             };
             let Some(worker) = worker else { continue };
-            let epochs_max = match kind {
-                // Else a lost epoch would have the chain cross finished ones again, whose summaries may be gone.
-                Stage::MarkTransfers if self.saves => 1,
-                _ if self.job.can_use_blocks() => {
-                    step.clamp(FIRST_VISIT_EPOCHS, EPOCHS_PER_TASK_MAX)
-                }
-                _ => EPOCHS_PER_TASK_MAX,
+            let epochs_max = match self.job.can_use_blocks() {
+                true => step.clamp(FIRST_VISIT_EPOCHS, EPOCHS_PER_VISIT_MAX),
+                false => EPOCHS_PER_VISIT_MAX,
             };
             let cells = self.ready_cells((stage, step), worker, needs).take(epochs_max);
             let epochs = Vec::from_iter(cells.map(|index| self.input(index, stage)));
@@ -88,7 +84,7 @@ impl Table {
                 continue;
             }
             *ahead.entry(worker).or_default() += usize::from(awaits.is_some());
-            let work = Work::Epochs { stage: kind, epochs, carried, saves: self.saves };
+            let work = Work::Epochs { stage: kind, epochs, carried };
             let target = Target::Stage(stage, work.span().expect("it has an epoch"));
             self.start(target, work, Placement { awaits, ..Placement::on(worker) }, context);
         }

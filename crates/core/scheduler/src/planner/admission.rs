@@ -58,6 +58,7 @@ impl Planner {
         let seen = self.workers.live().map(|(_, view)| view.capacity.last_ticket);
         let last_ticket = seen.chain(self.jobs.values().map(|job| job.standing.ticket)).max();
         let job = self.jobs.get_mut(&id).expect("it is listed");
+        let last_ticket = last_ticket.filter(|_| !job.job.is_senior);
         job.standing.ticket = last_ticket.unwrap_or(0).saturating_add(1);
         job.phase = JobPhase::Asking;
         match job.is_judged_locally() {

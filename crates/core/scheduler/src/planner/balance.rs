@@ -16,9 +16,13 @@ use crate::{
     context::Context,
     tuning::{
         CONFIRMATION_LASTS, EXCLUSION_MAX, FAILURE_BACKOFF, FIRST_RESTORE_ESTIMATE, PLAIN_SPEEDUP,
-        SLOW_WORKER_FACTOR, SPLIT_GAIN_MIN, STALL_FACTOR,
+        SLOW_WORKER_FACTOR, SPLIT_COST, SPLIT_GAIN_MIN, STALL_FACTOR, WAITING_REPLAY_MOVED_AFTER,
+        WARM_UP_LASTS,
     },
 };
+
+/// From the soonest possible to that of no split at all.
+const DEADLINES_TRIED: usize = 9;
 
 /// A replay whose pace is known. Times are in ticks, and paces in ticks for each instruction.
 #[derive(Debug)]
@@ -34,9 +38,8 @@ struct Runner {
     /// The pace that a healthy worker would have on the same instructions.
     helper_pace: f64,
     is_on_slow_worker: bool,
-    /// So many instructions take it a tick of CPU time. If it is slow for want of the store, shorter epochs would each
-    /// only add a restore, and make that store slower still.
-    shortest_epoch: u64,
+    /// In ticks of CPU time, so waiting for the store adds nothing to it.
+    cpu_pace: f64,
 }
 
 /// What a healthy worker spends on an epoch, apart from logging it.
@@ -45,6 +48,8 @@ struct Overhead {
     /// Sealing is taken to last as long.
     restore: f64,
     plain_pace: f64,
+    /// A tail must have this many ticks of logging.
+    tail_min: f64,
 }
 
 impl Planner {
@@ -53,7 +58,8 @@ impl Planner {
         let slowest = self.usual_pace().map_or(f64::INFINITY, |pace| pace * SLOW_WORKER_FACTOR);
         let mut usable = self.workers.usable(self.replay_appetite, context.now);
         usable.retain(|worker| self.workers.views[worker].pace.is_none_or(|pace| pace <= slowest));
-        usable.into_iter().map(|worker| (worker, self.workers.idle_cores(worker))).collect()
+        let idle = |worker| (worker, self.workers.cores_left(worker, |it| it.idle_cores));
+        usable.into_iter().map(idle).collect()
     }
 
     /// How many cores will be idle in the time that one takes to log so many instructions.
@@ -85,7 +91,13 @@ impl Planner {
         if replays().any(|replay| replay.split.as_ref().is_some_and(is_pending)) {
             return false;
         }
-        let stuck = self.stuck_replays(context);
+        // Idle cores that have found no room for a planned epoch would find none for a tail.
+        let lacks_room = self.tiling.tiles().any(|tile| tile.state == TileState::Planned);
+        let mut stuck = self.stuck_replays(context);
+        // The replays ahead of one that waits may be about to end, as those on the idle cores have.
+        let patience = if self.is_long_run() { WAITING_REPLAY_MOVED_AFTER } else { 0 };
+        let may_move_waiting = !lacks_room && context.now.since(self.all_busy_at) >= patience;
+        stuck.retain(|task| may_move_waiting || self.workers.assignments[task].has_begun());
         for task in &stuck {
             let worker = self.workers.assignments[task].worker;
             self.workers.view(worker).avoid_until(context.now.after(FAILURE_BACKOFF));
@@ -95,6 +107,7 @@ impl Planner {
         let helpers = self.helpers(context).into_iter().filter(|&(worker, _)| !is_stuck(worker));
         let idle = helpers.map(|(_, cores)| cores).sum::<usize>();
         if idle == 0 {
+            self.all_busy_at = context.now;
             return false;
         }
         for &task in
@@ -102,7 +115,7 @@ impl Planner {
         {
             self.move_replay(task, context);
         }
-        !stuck.is_empty() || self.split_late_replays(idle.min(allowed), context)
+        !stuck.is_empty() || (!lacks_room && self.split_late_replays(idle.min(allowed), context))
     }
 
     /// The median over the workers.
@@ -118,6 +131,12 @@ impl Planner {
         ticks.sort_unstable();
         let index = (ticks.len().saturating_sub(1) as f64 * quantile) as usize;
         ticks.get(index).map_or(FIRST_RESTORE_ESTIMATE, |&ticks| ticks as f64 + 1.0)
+    }
+
+    /// An epoch that is cut off for an idle core must log for as long as a restore lately takes. So the slower the store
+    /// is, the less is added to what it must send.
+    pub(super) fn shortest_epoch_ticks(&self) -> f64 {
+        self.restore_ticks(0.5).max(if self.is_long_run() { WARM_UP_LASTS } else { 0.0 })
     }
 
     /// Those that wait for a core or stand still, the soonest needed first. A store that is slow for
@@ -190,12 +209,10 @@ impl Planner {
         else {
             return false;
         };
-        let overhead =
-            Overhead { restore: self.restore_ticks(0.5), plain_pace: usual_pace / PLAIN_SPEEDUP };
+        let (restore, is_long) = (self.restore_ticks(0.5), self.avoids_short_epochs(context));
+        let tail_min = if is_long { self.shortest_epoch_ticks() } else { 0.0 };
+        let overhead = Overhead { restore, plain_pace: usual_pace / PLAIN_SPEEDUP, tail_min };
         let mut runners = self.runners(usual_pace);
-        if !self.avoids_short_epochs(context) {
-            runners.iter_mut().for_each(|runner| runner.shortest_epoch = 0);
-        }
         runners.retain(|runner| {
             let assignment = &self.workers.assignments[&runner.task];
             let job = &self.jobs[&assignment.job];
@@ -204,16 +221,24 @@ impl Planner {
                 && !self.workers.quarantine.is_suspect(assignment.subject())
                 && (!is_repeated || runner.is_on_slow_worker)
         });
-        let gain_min = SPLIT_GAIN_MIN.max(overhead.restore / 2.0);
+        let gain_min = SPLIT_GAIN_MIN.max(restore / 2.0).max(tail_min);
         let plan = |deadline| self.share_tails(&runners, idle, [deadline, gain_min], overhead);
-        let mut possible = runners.iter().map(Runner::ticks_left).fold(0.0, f64::max);
-        let mut too_soon = 2.0 * overhead.restore;
+        let latest = runners.iter().map(Runner::ticks_left).fold(0.0, f64::max);
+        let (mut too_soon, mut possible) = (2.0 * overhead.restore, latest);
         while possible - too_soon > 0.5_f64.max(possible / 100.0) {
             let middle = (too_soon + possible) / 2.0;
             *(if plan(middle).is_some() { &mut possible } else { &mut too_soon }) = middle;
         }
+        // Each tail delays the pass that follows the replays, and takes the time of its restore from whatever else waits.
+        let tail_cost = SPLIT_COST + 2.0 * tail_min / self.workers.cores(context) as f64;
+        let costs = (0..if is_long { DEADLINES_TRIED } else { 1 }).filter_map(|step| {
+            let deadline =
+                possible + (latest - possible) * step as f64 / (DEADLINES_TRIED - 1) as f64;
+            plan(deadline).map(|epochs| (deadline + tail_cost * epochs.len() as f64, epochs))
+        });
+        let best = costs.min_by(|one, other| one.0.total_cmp(&other.0)).unwrap_or_default();
         let mut tails = BTreeMap::<usize, Vec<Span>>::new();
-        for (index, epoch) in plan(possible).unwrap_or_default().into_iter().take(idle) {
+        for (index, epoch) in best.1.into_iter().take(idle) {
             tails.entry(index).or_default().insert(0, epoch);
         }
         let mut has_moved = false;
@@ -263,7 +288,7 @@ impl Planner {
                 pace,
                 helper_pace: (pace / slowness).max(usual_pace),
                 is_on_slow_worker,
-                shortest_epoch: cpu_pace.max(self.layout.usual_pace()).recip() as u64,
+                cpu_pace: cpu_pace.max(self.layout.usual_pace()),
             })
         };
         self.workers.assignments.iter().filter_map(runner).collect()
@@ -281,7 +306,9 @@ impl Planner {
     ) -> Option<Vec<(usize, Span)>> {
         let (mut idle_from, mut tails) = (vec![0.0; idle], BinaryHeap::new());
         for (index, runner) in runners.iter().enumerate() {
-            if runner.ticks_left() > deadline + slack {
+            let is_worth_splitting = runner.is_on_slow_worker
+                || runner.rest.len() as f64 * runner.cpu_pace >= 2.0 * overhead.tail_min;
+            if is_worth_splitting && runner.ticks_left() > deadline + slack {
                 let tail = runner.tail_after(deadline)?;
                 tails.push((runner.effort(tail), index, tail));
             } else if !runner.is_on_slow_worker {
@@ -302,7 +329,8 @@ impl Planner {
                 lead_in * overhead.plain_pace + len * pace <= ticks
             };
             let is_worthwhile = |start: &InstructionCount| {
-                *start == tail.start || tail.end.0 - start.0 >= runner.shortest_epoch
+                let ticks = (tail.end.0 - start.0) as f64 * runner.cpu_pace;
+                *start == tail.start || ticks >= overhead.tail_min
             };
             let start = first_that_fits(tail, fits).filter(is_worthwhile)?;
             epochs.push((index, Span { start, end: tail.end }));

@@ -71,6 +71,8 @@ pub(crate) struct Planner {
     tiling: Tiling,
     must_place: bool,
     must_balance: bool,
+    /// When balancing last found no idle core.
+    all_busy_at: Tick,
 
     // What has been learnt of the series.
     /// The ticks and the instructions of all logging.
@@ -108,7 +110,7 @@ struct JobEntry {
     best_class: Class,
     /// The instructions that it wants and that have no summary.
     unsealed: u64,
-    /// The most that `unsealed` has been since it was last zero.
+    /// The most that `unsealed` has been. A wide job keeps that size, or its passes would go before the next narrow query's replays.
     unsealed_max: u64,
     added_at: Tick,
     /// For how long its client has had text to take, without catching up.
@@ -136,6 +138,8 @@ struct JobEntry {
     is_complete: bool,
     /// For each [`Account`].
     cpu: [Duration; 3],
+    /// How long its tasks have waited for the store, in all.
+    blocked: Duration,
     /// What the next orders are to leave with the workers.
     savepoint: Option<KeptSavepoint>,
     moves_before: usize,
@@ -189,6 +193,7 @@ impl Planner {
             tiling: Tiling::default(),
             must_place: false,
             must_balance: false,
+            all_busy_at: context.now,
             logged: [0; 2],
             sealed: [0; 2],
             restores: Vec::new(),
@@ -221,12 +226,6 @@ impl Planner {
         };
         if job.layout.instructions > self.layout.instructions {
             self.layout = job.layout.clone();
-        }
-        // Such a summary was made for a longer length of the run, and is of no use to this job.
-        let end = job.layout.instructions;
-        let tile = self.tiling.tiles().find(|tile| tile.span.start < end && end < tile.span.end);
-        if let Some((span, file)) = tile.and_then(|tile| Some((tile.span, tile.summary()?))) {
-            self.evict(span, file);
         }
         if job.is_suspect {
             self.workers.quarantine.distrust(id.client);
@@ -266,6 +265,7 @@ impl Planner {
             answer: (None, None),
             is_complete: false,
             cpu: Default::default(),
+            blocked: Duration::ZERO,
             savepoint: None,
             moves_before: self.moves.len(),
             trace: Vec::new(),
@@ -276,6 +276,7 @@ impl Planner {
             progress: None,
         };
         self.jobs.insert(id, entry);
+        self.evict_summaries_across_cuts();
     }
 
     /// Returns false if the job is not known.

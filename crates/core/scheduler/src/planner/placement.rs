@@ -3,7 +3,10 @@
 //! All jobs' wants are put in one list, the soonest needed first. Workers with free cores take
 //! neighbouring epochs from the head of that list, as far as their disks have room.
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::{
+    collections::{BinaryHeap, VecDeque},
+    time::Duration,
+};
 
 use contrail_machine::Span;
 
@@ -16,11 +19,11 @@ use super::{
     workers::{Assignment, View},
 };
 use crate::{
-    Direction, Event, JobId, Layout, NodeId, ReplayOrder, TaskId, TaskSpec,
+    Direction, Event, JobId, Layout, NodeId, ReplayOrder, TICK, TaskId, TaskSpec,
     context::Context,
     tuning::{
         CORES_ALWAYS_USED, EPOCH_INSTRUCTIONS_MAX, EPOCH_LASTS_MIN, EPOCHS_PER_LOST_EPOCH_MAX,
-        PLANNED_EPOCHS_MAX, RESERVATION_MIN,
+        LONG_RUN_LASTS_MIN, PLANNED_EPOCHS_MAX, RESERVATION_MIN,
     },
 };
 
@@ -56,8 +59,12 @@ impl Planner {
         while let Some(level) = planned.front().map(|want| want.level) {
             let count = planned.iter().take_while(|want| want.level == level).count();
             let mut queue: VecDeque<Want> = planned.drain(..count).collect();
-            // Idle cores come first. Then epochs queue behind other series' work.
-            self.deal(&mut queue, (true, usize::MAX), &ranks, context);
+            // Idle cores come first. Then epochs queue behind other series' work. But if most cores will get an epoch
+            // and few are idle, that would only give each worker two stretches of the run in place of one.
+            let idle: usize = self.helpers(context).iter().map(|helper| helper.1).sum();
+            if queue.len() <= (idle + idle / 4).max(self.replay_cores(context) as usize / 2) {
+                self.deal(&mut queue, (true, usize::MAX), &ranks, context);
+            }
             self.deal(&mut queue, (false, usize::MAX), &ranks, context);
             if !queue.is_empty() {
                 return;
@@ -91,13 +98,18 @@ impl Planner {
         // Each core gets one epoch if it can, since every cut adds a restore and a summary.
         let (cores, span) = (self.replay_cores(context), self.jobs[&id].job.span);
         let waves = span.len().div_ceil(cores * EPOCH_INSTRUCTIONS_MAX);
-        let mut count =
-            ((cores * waves) as f64 * total as f64 / span.len() as f64).round().max(1.0);
+        let epochs_in =
+            |len: u64| ((cores * waves) as f64 * len as f64 / span.len() as f64).round().max(1.0);
+        let mut count = epochs_in(total);
         if !self.tiling.tiles().any(|tile| tile.state == TileState::Planned) {
             let idle = self.cores_idle_within(total / cores, context);
-            let useful = (idle as u64).min(cores).min(self.cores_worth_using(total, context));
+            let shortest = TICK.mul_f64(self.shortest_epoch_ticks()).max(EPOCH_LASTS_MIN);
+            let useful =
+                self.cores_worth_using(total, shortest, context).min(cores).min(idle as u64);
             count = (useful as f64).clamp(count, count * EPOCHS_PER_LOST_EPOCH_MAX);
         }
+        // Every sliver takes an epoch, which must not leave a long gap whole.
+        count = count.max(gaps.iter().map(|gap| epochs_in(gap.len())).sum());
         for (share, gap) in apportion(count as u64, gaps) {
             let epochs = match self.stride() {
                 Some(stride) => self.fixed_epochs(gap, stride),
@@ -110,19 +122,24 @@ impl Planner {
 
     /// How many of the series' replays may run at once.
     pub(super) fn replay_cores(&self, context: &Context) -> u64 {
-        let useful = self.cores_worth_using(self.layout.instructions.0, context);
+        let useful = self.cores_worth_using(self.layout.instructions.0, EPOCH_LASTS_MIN, context);
         self.workers.cores(context).min(useful.max(CORES_ALWAYS_USED))
     }
 
-    fn cores_worth_using(&self, instructions: u64, context: &Context) -> u64 {
+    fn cores_worth_using(&self, instructions: u64, shortest: Duration, context: &Context) -> u64 {
         let seconds = self.layout.usual_seconds(instructions) * self.cost_factor(context).max(1.0);
-        let cores = (seconds / EPOCH_LASTS_MIN.as_secs_f64()) as u64;
+        let cores = (seconds / shortest.as_secs_f64()) as u64;
         if self.avoids_short_epochs(context) { cores } else { u64::MAX }
     }
 
-    /// A few cores can neither swamp the store nor scatter a run, so they may as well all help.
+    /// A few cores can neither swamp the store nor scatter a short run, so there they may as well all help.
     pub(super) fn avoids_short_epochs(&self, context: &Context) -> bool {
-        self.stride().is_none() && self.workers.cores(context) > CORES_ALWAYS_USED
+        self.stride().is_none()
+            && (self.is_long_run() || self.workers.cores(context) > CORES_ALWAYS_USED)
+    }
+
+    pub(super) fn is_long_run(&self) -> bool {
+        self.layout.usual_replay_time >= LONG_RUN_LASTS_MIN
     }
 
     /// If the epochs are fixed, they are cut at every multiple of this.
@@ -302,9 +319,15 @@ impl Planner {
                 offered += free;
             }
         }
-        for (worker, free, worker_cores) in offers {
-            // While there is plenty, whole blocks keep a pass from changing node at every epoch.
-            let share = (queue.len() * free).div_ceil(offered).min(free);
+        let keeps_stretches = idle_only && self.avoids_short_epochs(context);
+        if keeps_stretches {
+            offered -= self.deal_tails(queue, &mut offers, (ranks, roomy.is_some()), context);
+        }
+        // Whole blocks keep a pass from changing node at every epoch.
+        let are_few = keeps_stretches && 4 * queue.len() <= offered;
+        for (worker, free, worker_cores) in offers.into_iter().filter(|offer| offer.1 > 0) {
+            let share =
+                if are_few { free } else { (queue.len() * free).div_ceil(offered).min(free) };
             let count = if queue.len() >= 2 * cores { worker_cores } else { share };
             offered -= free;
             for _ in 0..count.min(epochs_max) {
@@ -314,6 +337,36 @@ impl Planner {
                 epochs_max -= 1;
             }
         }
+    }
+
+    /// Gives each worker the epochs that follow its own replays, as far as it offers cores. Returns how many it has dealt.
+    fn deal_tails(
+        &mut self,
+        queue: &mut VecDeque<Want>,
+        offers: &mut [(NodeId, usize, usize)],
+        room: (&Ranks, bool),
+        context: &mut Context,
+    ) -> usize {
+        let worker_before = |want: &Want| {
+            let before = Span::new(want.span.start.0.saturating_sub(1), want.span.start.0);
+            match self.tiling.overlapping(before).next()?.state {
+                TileState::Replaying(task) => Some(self.workers.assignments[&task].worker),
+                _ => None,
+            }
+        };
+        let (mut workers, mut dealt) =
+            (Vec::from_iter(queue.iter().map(worker_before)).into_iter(), 0);
+        queue.retain_mut(|want| {
+            let worker = workers.next().flatten();
+            let offer = offers.iter_mut().find(|offer| Some(offer.0) == worker && offer.1 > 0);
+            let Some((worker, free, _)) = offer else { return true };
+            let mut own = VecDeque::from([*want]);
+            if self.assign_replay(*worker, &mut own, room, context).is_some() {
+                (*free, dealt) = (*free - 1, dealt + 1);
+            }
+            own.pop_front().map(|rest| *want = rest).is_some()
+        });
+        dealt
     }
 
     /// How many of the worker's places for replays are taken, as far as `want` is concerned. Where its job
@@ -341,7 +394,7 @@ impl Planner {
     ) -> Option<TaskId> {
         let head = queue.front()?;
         let is_in_line = self.is_in_line(worker, head.job, context);
-        let room @ [_, share] = self.room_to_fill(worker, is_in_line);
+        let room @ [_, share] = self.room_to_fill(worker, head.span, is_in_line);
         let has_joined = self.join_head(queue, share, context);
         let want = &mut queue[0];
         let len = self.len_of_next_epoch(want, (share, has_joined), context);

@@ -11,8 +11,8 @@ use super::{
     verdicts::Appetite,
 };
 use crate::{
-    Account, Blob, Class, Direction, Event, JobId, Layout, Limits, NodeId, Plan, Queue, Series,
-    StoreAccess, SummaryUse, TaskId, TaskKind, TaskSpec, Tick,
+    Account, Blob, Class, Direction, Event, Forecast, JobId, Layout, Limits, NodeId, Plan, Queue,
+    Series, StoreAccess, SummaryUse, TaskId, TaskKind, TaskSpec, Tick,
     context::Context,
     tuning::{RESERVATION_MIN, SERIES_COSTS_REMEMBERED, SHARES_PER_CORE, TASKS_PER_CORE},
 };
@@ -84,6 +84,8 @@ pub struct JobInfo {
     pub summary_use: SummaryUse,
     /// Whether it waits for any instructions to be logged.
     pub awaits_logging: bool,
+    /// `None` for the job that asks.
+    pub forecast: Option<Forecast>,
 }
 
 /// What [`Account::Forecast`] has cost on the series that this node has lately planned, the latest last.
@@ -210,6 +212,11 @@ impl PlanContext<'_> {
         self.job().cpu[Account::Forecast as usize]
     }
 
+    /// How long the job's tasks have waited for the store, in all.
+    pub fn blocked_time(&self) -> Duration {
+        self.job().blocked
+    }
+
     fn job(&self) -> &JobEntry {
         &self.planner.jobs[&self.id]
     }
@@ -230,7 +237,7 @@ impl PlanContext<'_> {
     pub fn spare_cores(&self) -> u64 {
         let workers = &self.planner.workers;
         let sound = workers.live().filter(|(_, view)| view.capacity.is_sound());
-        let idle: usize = sound.map(|(worker, _)| workers.idle_cores(worker)).sum();
+        let idle: usize = sound.map(|(worker, _)| self.idle_cores(worker)).sum();
         let own =
             workers.assignments.values().filter(|one| one.job == self.id && one.awaits.is_none());
         ((idle + own.count()) as u64).min(self.cores())
@@ -258,7 +265,7 @@ impl PlanContext<'_> {
     }
 
     pub fn idle_cores(&self, worker: NodeId) -> usize {
-        self.planner.workers.idle_cores(worker)
+        self.planner.workers.cores_left(worker, |it| it.spare_cores)
     }
 
     /// How many tasks the worker has on this job's account, replays included.
@@ -399,16 +406,6 @@ impl PlanContext<'_> {
         unsealed.saturating_sub(logged.sum())
     }
 
-    /// Whether an earlier attempt at the query has replays, under this planner or another.
-    pub fn has_orphaned_replays(&self) -> bool {
-        let (workers, query) = (&self.planner.workers, self.id.query);
-        let mut own = workers.assignments.values().filter(|one| one.replay.is_some());
-        let mut foreign = workers.live().flat_map(|(_, view)| &view.foreign);
-        self.was_admitted_earlier()
-            && (own.any(|one| one.job.query == query)
-                || foreign.any(|task| task.query == query && task.replay.is_some()))
-    }
-
     /// This job is among them.
     pub fn jobs(&self) -> impl Iterator<Item = JobInfo> {
         self.planner.jobs.iter().map(|(&id, job)| JobInfo {
@@ -417,6 +414,7 @@ impl PlanContext<'_> {
             class: job.standing.class,
             summary_use: job.summary_use,
             awaits_logging: job.unsealed > 0,
+            forecast: job.plan.as_ref().and_then(|plan| plan.demand().forecast),
         })
     }
 
@@ -424,6 +422,13 @@ impl PlanContext<'_> {
     pub fn forecast_cpu_of_series(&self) -> Duration {
         let running = self.planner.jobs.values().map(|job| job.cpu[Account::Forecast as usize]);
         running.fold(self.node.series_costs.of(self.planner.series), Duration::saturating_add)
+    }
+}
+
+impl JobInfo {
+    /// Whether it cannot end before more of the series' summaries have been made.
+    pub fn awaits_summaries(&self) -> bool {
+        self.awaits_logging && self.summary_use == SummaryUse::Required
     }
 }
 

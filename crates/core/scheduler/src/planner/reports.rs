@@ -170,16 +170,14 @@ impl Planner {
         self.adopt_summaries(None, 0);
     }
 
-    /// Acts on what a task at `worker` says of a file or of the store.
+    /// Acts on what a task at `worker` says of a file.
+    ///
+    /// A failed read of the store costs only its task. A store that is overloaded fails reads everywhere, and to replay what
+    /// those workers hold would keep it so. A worker that is cut off from the store says that itself.
     fn blame(&mut self, error: &TaskError, worker: NodeId, context: &mut Context) {
         match *error {
             TaskError::Missing(file) => self.lose_file(file, context),
             TaskError::Unreachable(file) => self.blame_transfer([worker, file.node], context),
-            TaskError::Failed(Failure::Unavailable(_) | Failure::Interrupted(_))
-                if worker != context.id && self.workers.live().count() > 1 =>
-            {
-                self.exclude(worker, None, context);
-            }
             _ => {}
         }
     }
@@ -228,11 +226,13 @@ impl Planner {
         let (worker, job_id, is_replay) =
             (assignment.worker, assignment.job, assignment.replay.is_some());
         let spent = cpu.saturating_sub(std::mem::replace(&mut assignment.cpu, cpu));
-        assignment.ran = ran;
+        let blocked = report.reads.blocked.saturating_sub(assignment.reads.blocked);
+        (assignment.ran, assignment.reads) = (ran, report.reads);
         let job = self.jobs.get_mut(&job_id).expect("its job exists");
         let (account, starts_early) =
             (assignment.profile.account as usize, assignment.profile.starts_early);
         job.cpu[account] = job.cpu[account].saturating_add(spent);
+        job.blocked = job.blocked.saturating_add(blocked);
         (assignment.unconfirmed, assignment.memory_bytes) = (None, memory_bytes);
         assignment.supplied.take_if(|_| memory_bytes > 0 && !starts_early);
         assignment.is_routine = report.is_routine && assignment.hands_to.is_some();
@@ -257,7 +257,9 @@ impl Planner {
         let Some(outcome) = outcome else { return };
 
         let problem = outcome.as_ref().err().map(|error| format!("{error:?}"));
-        self.workers.events.push((job_id, Event::Ended { task: id, ran, cpu, problem }));
+        let sealed = self.workers.assignments[&id].sealed();
+        let ended = Event::Ended { task: id, ran, cpu, reads: report.reads, sealed, problem };
+        self.workers.events.push((job_id, ended));
         self.end_task(id, outcome, results, context);
     }
 
@@ -453,7 +455,7 @@ impl Planner {
                 let mut assignment = Assignment::new(worker, (job, 0), context.now);
                 // It counts as lost only once orders that name it have been heeded. Reports from before then
                 // could otherwise have it adopted and lost in turn, for ever.
-                assignment.cpu = task.cpu;
+                (assignment.cpu, assignment.span) = (task.cpu, Some(span));
                 let recording = self.jobs[&job].job.layout.recording;
                 assignment.replay =
                     Some(Replay { recording, span, report: Some(report), split: None });

@@ -16,7 +16,10 @@ use crate::{
     Blob, Class, Direction, Event, JobId, NodeId, Stored,
     context::Context,
     message::Capacity,
-    tuning::{ROOM_AWAITED, STARVED_AFTER, SUMMARY_SIZE_MARGIN},
+    tuning::{
+        ROOM_AWAITED, ROOM_CLAIM_MARGIN, STARVED_AFTER, SUMMARY_SIZE_MARGIN,
+        USUAL_SUMMARY_BYTES_PER_SECOND,
+    },
 };
 
 /// For each wanted summary, by its start.
@@ -41,11 +44,20 @@ impl Planner {
             !job.waits_for_reader() && job.plan().demand().instructions_to_log.is_none()
         });
         let unsealed = moving.map(|job| job.unsealed).max().filter(|_| self.has_summaries());
-        // It may all go to one worker, since even a replay that is under way may be moved or split.
-        self.workers.coming_bytes = unsealed.map(|unsealed| match unsealed {
-            0 => 0,
-            _ => self.expected_bytes(Span::new(0, unsealed), u64::MAX),
+        let cores =
+            self.workers.live().map(|(_, view)| view.capacity.cores).fold(0, u32::saturating_add);
+        let most = self.workers.live().map(|(_, view)| view.capacity.cores).max().unwrap_or(1);
+        let part = (ROOM_CLAIM_MARGIN * f64::from(most) / f64::from(cores.max(1))).min(1.0);
+        self.workers.coming_bytes = unsealed.map(|unsealed| {
+            let bytes = self.expected_bytes(Span::new(0, unsealed), self.usual_bytes(unsealed));
+            (bytes as f64 * part) as u64
         });
+    }
+
+    /// For as long as the series has sealed nothing.
+    fn usual_bytes(&self, instructions: u64) -> u64 {
+        let seconds = self.layout.usual_seconds(instructions) * self.prior_cost_factor();
+        (seconds * USUAL_SUMMARY_BYTES_PER_SECOND) as u64
     }
 
     /// Whether the job waits there for the room of other planners. An old one steps out of line, but only
@@ -58,12 +70,18 @@ impl Planner {
     }
 
     /// The room in which a replay may begin, and its share of that.
-    pub(super) fn room_to_fill(&self, worker: NodeId, is_in_line: bool) -> [u64; 2] {
+    pub(super) fn room_to_fill(&self, worker: NodeId, epoch: Span, is_in_line: bool) -> [u64; 2] {
         let Capacity { room, cores, .. } = self.workers.views[&worker].capacity;
         let [bytes, share] = match self.sealed[1] {
             // A larger summary would be evicted before it is read, and be made again and again.
             _ if !is_in_line => [room.bytes, self.disk_share(worker).min(room.bytes_unclaimed)],
-            0 => [room.bytes_unclaimed, room.bytes_unclaimed / u64::from(cores.max(1))],
+            0 => {
+                // While others still replay, it is better to wait than to begin replays that would stop early.
+                let share = room.bytes_unclaimed / u64::from(cores.max(1));
+                let waits =
+                    room.bytes_unclaimed < room.bytes && share < self.usual_bytes(epoch.len());
+                [if waits { 0 } else { room.bytes_unclaimed }, share]
+            }
             // Room will come, so the epochs are as long as they would be then.
             _ => [room.bytes_unclaimed, room.bytes_per_core],
         };
@@ -153,7 +171,10 @@ impl Planner {
         let view = &self.workers.views[&worker];
         let has_query = self.jobs.values().any(|job| job.standing.class != Class::Background);
         let slack = self.disk_share(worker) / if has_query { 2 } else { 4 };
-        let room = view.capacity.room.bytes.saturating_add(slack);
+        // No replay is shorter than this, so what it has sealed would only be made again.
+        let shortest = self.shortest_epoch(Span::new(0, self.layout.instructions.0), context);
+        let least = if has_query { self.expected_bytes(Span::new(0, shortest), 0) } else { 0 };
+        let room = view.capacity.room.bytes.max(least).saturating_add(slack);
         let mut held =
             view.inventory.values().map(|(_, file)| file.bytes).fold(0, u64::saturating_add);
         if held <= room {

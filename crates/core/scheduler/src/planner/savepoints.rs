@@ -33,6 +33,14 @@ impl Planner {
         }
     }
 
+    /// Such a summary may have been made for a longer length of the run, and is of no use to a job that has just come.
+    pub(super) fn evict_summaries_across_cuts(&mut self) {
+        let across = self.tiling.tiles().filter(|it| self.cuts_within(it.span).next().is_some());
+        for (span, file) in Vec::from_iter(across.filter_map(|it| Some((it.span, it.summary()?)))) {
+            self.evict(span, file);
+        }
+    }
+
     fn drop_tiles_across_cuts(&mut self) {
         let across = self.tiling.tiles().filter(|it| self.cuts_within(it.span).next().is_some());
         for tile in Vec::from_iter(across) {

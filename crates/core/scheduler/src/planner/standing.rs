@@ -32,7 +32,7 @@ impl Planner {
         let unsealed = self.unsealed_instructions(id);
         let job = self.jobs.get_mut(&id).expect("it is listed");
         job.unsealed = unsealed;
-        job.unsealed_max = if unsealed == 0 { 0 } else { unsealed.max(job.unsealed_max) };
+        job.unsealed_max = unsealed.max(job.unsealed_max);
         let (best_class, class) = self.classes_of(&self.jobs[&id], context);
         let new = self.standing_in(class, &self.jobs[&id], context);
         let job = self.jobs.get_mut(&id).expect("it is listed");
@@ -45,7 +45,8 @@ impl Planner {
             self.workers.events.push((id, Event::Reclassified { class }));
         }
         // All else can wait for the next tick's orders.
-        if (class, new.level, new.is_cold) != (old.class, old.level, old.is_cold) {
+        let key = |it: Standing| (it.class, it.level, it.is_cold, it.uses_summaries);
+        if key(new) != key(old) {
             self.workers.notify_all();
         }
     }
@@ -70,8 +71,10 @@ impl Planner {
         let has_costly_passes =
             passes > BULK_COST_FACTOR * self.layout.usual_seconds(job.job.span.len());
         let best = job.best_class.max(class_if(has_costly_passes || (is_index && is_cold)));
-        let by_pace =
-            if is_cold { class_if(factor > BULK_COST_FACTOR) } else { job.standing.class };
+        // A slow machine makes every guest look expensive. A narrow query only sinks by that, as all others then do.
+        let is_narrow = job.job.best_class == Class::Lookup && !is_index;
+        let is_expensive = factor > if is_narrow { WIDE_PENALTY } else { BULK_COST_FACTOR };
+        let by_pace = if is_cold { class_if(is_expensive) } else { job.standing.class };
         (best, best.max(by_pace))
     }
 
@@ -84,14 +87,19 @@ impl Planner {
             // A job that somebody waits for goes ahead of those of its size that nobody does.
             level + 2 * u32::from(job.job.is_unasked)
         };
-        // A narrow query counts by the usual pace, so that jobs alike stay in the order of their arrival.
-        let factor = if is_narrow { 1.0 } else { self.cost_factor(context).max(1.0) };
+        // A narrow query counts by the usual pace unless its own is far slower, so that jobs alike stay in the order of their arrival.
+        let factor = self.cost_factor(context).max(1.0);
+        let factor = if is_narrow && factor <= BULK_COST_FACTOR { 1.0 } else { factor };
         let parts = job.job.independent_tasks.unwrap_or(0) as f64;
         let replay_cpu =
             if job.unsealed > 0 { job.cpu[Account::Replays as usize] } else { Duration::ZERO };
         let whole_replay = self.layout.usual_seconds(job.job.span.len());
         let replays = match is_far_above(replay_cpu, whole_replay * factor) {
             true => replay_cpu.as_secs_f64(),
+            // All narrow queries that wait for the same summaries are of one size, so the first of them orders the series.
+            false if is_narrow => self.layout.usual_seconds(job.unsealed) * factor,
+            // A link that follows a query finds the summaries made, and would go before the wide queries that wait for them.
+            false if job.job.is_unasked && self.has_summaries() => whole_replay * factor,
             false => self.layout.usual_seconds(job.unsealed_max) * factor,
         };
         let estimate = parts * LOOKUP_COST_MAX.as_secs_f64();
@@ -103,7 +111,15 @@ impl Planner {
                 estimate
             };
         let others = others + self.forecast_seconds(job);
-        let level = level_of(replays + others);
+        let mut level = level_of(replays + others);
+        // Nor does one that needs a little less overtake an earlier one, which would then be due turns against its own replays.
+        let waits = |it: &JobEntry| it.unsealed > 0 && it.may_want_summaries();
+        let is_just_behind = |other: &JobEntry| {
+            let Standing { class, ticket, level: others_level, .. } = other.standing;
+            let is_earlier = (1..job.standing.ticket).contains(&ticket);
+            waits(other) && class == Class::Interactive && is_earlier && others_level == level + 1
+        };
+        level += u32::from(is_narrow && waits(job) && self.jobs.values().any(is_just_behind));
         // A cheap question must not put all the summaries of its series first. Nor may a job lose its summaries to the
         // next of its size just before it ends, because its passes have made it sink.
         let disk_level = level_of(whole_replay * self.prior_cost_factor())
@@ -121,11 +137,13 @@ impl Planner {
             level: match class {
                 _ if !is_read => u32::MAX,
                 Class::Lookup => 0,
+                _ if job.job.is_senior => 1,
                 _ => level,
             },
             disk_level,
             ticket: job.standing.ticket,
             is_cold: job.unsealed > 0 || demand.forecast.is_some(),
+            uses_summaries: job.may_want_summaries() && self.has_summaries(),
             has_large_share: is_read && (class <= Class::Batch || is_set_back),
             is_patient: !is_narrow && !is_set_back && context.now.since(job.added_at) < patience,
             width: if is_read { (tasks as f64 / cores).min(1.0) as f32 } else { 0.0 },
@@ -143,7 +161,7 @@ impl Planner {
         ticks as f64 / instructions as f64 / self.layout.usual_pace().max(f64::MIN_POSITIVE)
     }
 
-    fn prior_cost_factor(&self) -> f64 {
+    pub(super) fn prior_cost_factor(&self) -> f64 {
         if self.series.policy == Policy::Index { INDEX_COST_FACTOR } else { 1.0 }
     }
 

@@ -51,7 +51,7 @@ impl Planner {
         };
         let [culprit, other] =
             if guilt(reader) > guilt(holder) { [reader, holder] } else { [holder, reader] };
-        self.exclude(culprit, Some(other), context);
+        self.exclude(culprit, other, context);
     }
 
     /// The client cannot be left out, so the holder is. A client that keeps failing turns to its own node.
@@ -62,14 +62,14 @@ impl Planner {
             self.workers.view(client).excluded_until = context.now;
         }
         if holder != context.id && self.workers.is_live(holder) {
-            self.exclude(holder, Some(client), context);
+            self.exclude(holder, client, context);
         }
     }
 
     /// Leaves the worker out, for longer than the last time if that was lately. If the `other` end had
     /// to be spared, its record counts too: should it be the one that is cut off, it is soon alone.
-    pub(super) fn exclude(&mut self, worker: NodeId, other: Option<NodeId>, context: &mut Context) {
-        let spared = other.filter(|&other| other == context.id && self.transfers.needs_own_worker);
+    fn exclude(&mut self, worker: NodeId, other: NodeId, context: &mut Context) {
+        let spared = (other == context.id && self.transfers.needs_own_worker).then_some(other);
         let mut doublings = 0;
         for id in [worker].into_iter().chain(spared) {
             let view = self.workers.view(id);
@@ -81,11 +81,8 @@ impl Planner {
         }
         // It takes a retry to find such a worker out, so it must stay away for longer than that. Each return also
         // costs all that it is given meanwhile, so its time grows eightfold.
-        let ticks = match other {
-            Some(_) => (FIRST_EXCLUSION + TRANSFER_RETRIED_FOR) << (3 * doublings.min(u8::BITS)),
-            None => FIRST_EXCLUSION << doublings,
-        };
+        let ticks = FIRST_EXCLUSION << (3 * doublings.min(u8::BITS));
         self.workers.view(worker).excluded_until = context.now.after(ticks.min(EXCLUSION_MAX));
-        self.lose_worker(worker, "it cannot reach another node or the store", context);
+        self.lose_worker(worker, "it cannot reach another node", context);
     }
 }

@@ -14,8 +14,8 @@ use super::{
     verdicts::Appetite,
 };
 use crate::{
-    Blob, BlobId, Event, JobId, Member, NodeId, NodeSize, Phase, Profile, ReplayOrder, RetryKey,
-    StoreAccess, Stored, TaskId, TaskSpec,
+    Blob, BlobId, Event, JobId, Member, NodeId, NodeSize, Phase, Profile, Reads, ReplayOrder,
+    RetryKey, StoreAccess, Stored, TaskId, TaskSpec,
     context::Context,
     message::{
         Body, Capacity, JobOrder, MessageBudget, Orders, ReplayReport, Scope, TaskOrder, TaskReport,
@@ -104,6 +104,7 @@ pub(super) struct Assignment {
     pub(super) memory_bytes_min: u64,
     pub(super) memory_bytes: u64,
     pub(super) cpu: Duration,
+    pub(super) reads: Reads,
     /// By its worker's clock, since it started.
     pub(super) ran: Duration,
     pub(super) replay: Option<Replay>,
@@ -259,10 +260,10 @@ impl Workers {
         self.view(worker).must_send |= before != next;
     }
 
-    /// Its idle cores, less those that tasks on their way to it will take.
-    pub(super) fn idle_cores(&self, worker: NodeId) -> usize {
+    /// So many `cores` of the worker, less those that tasks on their way to it will take.
+    pub(super) fn cores_left(&self, worker: NodeId, cores: fn(Capacity) -> u32) -> usize {
         let on_their_way = self.due_at(worker).filter(|one| one.unconfirmed.is_some());
-        (self.views[&worker].capacity.idle_cores as usize).saturating_sub(on_their_way.count())
+        (cores(self.views[&worker].capacity) as usize).saturating_sub(on_their_way.count())
     }
 
     pub(super) fn assign(
@@ -322,7 +323,8 @@ impl Workers {
     /// Its worker stops it, unless another planner wants it.
     pub(super) fn withdraw(&mut self, id: TaskId) -> Assignment {
         let assignment = self.remove(id);
-        self.events.push((assignment.job, Event::Withdrawn { task: id }));
+        let (cpu, reads, sealed) = (assignment.cpu, assignment.reads, assignment.sealed());
+        self.events.push((assignment.job, Event::Withdrawn { task: id, cpu, reads, sealed }));
         assignment
     }
 
@@ -464,6 +466,7 @@ impl Assignment {
             memory_bytes_min: 0,
             memory_bytes: 0,
             cpu: Duration::ZERO,
+            reads: Reads::default(),
             ran: Duration::ZERO,
             replay: None,
             span: None,
@@ -487,6 +490,15 @@ impl Assignment {
     /// Whether a worker with such access to the store keeps it, though others have better.
     pub(super) fn stays_despite(&self, access: StoreAccess) -> bool {
         self.is_last_resort && access != StoreAccess::Lost
+    }
+
+    pub(super) fn has_begun(&self) -> bool {
+        self.replay.as_ref().is_some_and(|replay| replay.phase() != Phase::Waiting)
+    }
+
+    /// `None` unless it is a replay.
+    pub(super) fn sealed(&self) -> Option<Span> {
+        Some(Span { start: self.span?.start, end: self.replay.as_ref()?.span.start })
     }
 
     /// What it has yet to do.

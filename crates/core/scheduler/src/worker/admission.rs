@@ -18,8 +18,8 @@ use crate::{
     Class, JobId, JobSpec, QueryId, TICK, TaskId, UserId,
     context::Context,
     policy::{
-        ASKS_AGAIN_WITHIN, BOOKED_READS_LAST, CROWD, LOOKUP_COST_MAX, QUEUE_PLACES, READS_AVERAGED,
-        REFUSALS_REMEMBERED, SHORT_QUEUE_PLACES, SHORT_TRIAL_COST, TRIAL_LASTS_MAX,
+        ASKS_AGAIN_WITHIN, BOOKED_AHEAD, BOOKED_READS_LAST, CROWD, LOOKUP_COST_MAX, QUEUE_PLACES,
+        READS_AVERAGED, REFUSALS_REMEMBERED, SHORT_QUEUE_PLACES, SHORT_TRIAL_COST, TRIAL_LASTS_MAX,
     },
     tuning::{JOINERS_PER_PLACE, WIDE_PASSES_AT_ONCE},
     units::Tick,
@@ -249,8 +249,13 @@ impl Worker {
             // Most narrow reads end within their trials, and so stand in nobody's way.
             let waiting = rivals(&|job| job.is_costly() || job.job.best_class > Class::Lookup);
             let companions = rivals(&|job| job.is_costly() && job.came_at == new.came_at);
+            // One that waits for its vote has no cores, so a late query is no reason to refuse it early.
+            let room = match new.job.is_placeholder {
+                true => places + usize::from(!is_short),
+                false => queue.places_for(user, QUEUE_PLACES) + 1,
+            };
             refusals > 0
-                || place + waiting > places + usize::from(!is_short)
+                || place + waiting > room
                 || (waiting + companions) as u64 * age >= CROWD as u64 * TRIAL_LASTS_MAX
         };
         let is_due = age > TRIAL_LASTS_MAX;
@@ -369,7 +374,8 @@ impl Queue {
     fn competes_with(&self, accepted: &OrderedJob, new: &OrderedJob, now: Tick) -> bool {
         let booked_until = self.booked_until.get(&accepted.arrival.1.query);
         if accepted.job.is_placeholder {
-            let is_booked = booked_until.is_some_and(|&until| until > now.after(1).0 as f64);
+            let is_booked =
+                booked_until.is_some_and(|&until| until > now.after(BOOKED_AHEAD).0 as f64);
             return new.job.is_placeholder && is_booked;
         }
         (booked_until.is_none() && !new.job.is_placeholder)

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::{Worker, admission::Vote, entry::State};
+use super::{Session, Worker, admission::Vote, entry::State};
 use crate::{
-    Class, Effect, Event, Footprint, Grant, JobId, Output, Phase, TaskId,
+    Class, Effect, Event, Footprint, Grant, JobId, Output, Phase, Queue, TaskId,
     context::Context,
     policy::SHORT_TASKS_FIRST_EVERY,
     tuning::{LOOKUPS_PER_CORE, YIELDING_LASTS_MAX},
@@ -22,6 +22,8 @@ pub(super) struct Priority {
     /// A task that logs is a pass once it has its handover. Workers may disagree on the arrivals, and the tasks that wait in two
     /// jobs could otherwise each hold the memory for which the other's first one waits.
     is_among_replays: bool,
+    /// What one job may need goes behind what a later one waits for.
+    is_speculative: bool,
     pub(super) arrival: Arrival,
     /// When the job will want the result.
     rank: u64,
@@ -57,6 +59,11 @@ impl Priority {
         self.class == Class::Lookup && !self.is_replay
     }
 
+    /// A scout reads little and its query waits for every byte, so replays come last, whatever their levels.
+    fn read_level(self) -> u64 {
+        u64::from(self.is_replay) << u32::BITS | u64::from(self.level)
+    }
+
     fn is_queued_behind(self, other: Priority) -> bool {
         self.level == other.level && self.arrival > other.arrival
     }
@@ -85,6 +92,7 @@ impl Worker {
                     level: if is_on_trial { 0 } else { standing.level },
                     is_behind_residents: !job.job.is_resident || standing.class != Class::Lookup,
                     is_among_replays: (is_replay && !is_fed) || (is_rows && standing.is_cold),
+                    is_speculative: entry.task.profile.is_speculative,
                     arrival: job.arrival,
                     rank: order.rank,
                     class: if is_on_trial { Class::Lookup } else { standing.class },
@@ -110,23 +118,26 @@ impl Worker {
         let queue = self.queue_for_now(priorities, context.now);
         let cores = context.limits.cores as usize;
         let (mut free_cores, mut free_lookups) = (cores, cores * LOOKUPS_PER_CORE);
-        let (mut free_trials, is_contested) = (cores, self.is_memory_contested(&queue));
+        // A task that waits for the store lends its core to a pass, which needs no store.
+        let (mut free_trials, mut lent_cores) = (cores, 0);
         // Once a task waits for memory, none behind it may take any. What is freed for a turn is its own.
         let (mut memory_goes_before, mut is_freed_for_turn) = (None::<Priority>, false);
         // The replays of one job that wait for memory which is coming, with how much each needs.
         let mut coming = Vec::<(JobId, u64)>::new();
         for &(priority, id) in &queue {
             let places = if priority.is_lookup() { &mut free_lookups } else { &mut free_cores };
-            let has_place = *places > 0
+            let borrows = *places == 0 && lent_cores > 0 && self.tasks[&id].may_borrow_core();
+            let has_place = (*places > 0 || (borrows && !priority.is_lookup()))
                 && (free_trials > 0 || !priority.is_on_trial)
                 && !priority.has_spent_trial
                 && !self.is_held_back(id);
             let entry = &self.tasks[&id];
             let wanted = match entry.state {
-                State::Waiting => {
+                State::Waiting if has_place => {
+                    let is_contested = self.is_memory_contested(priority, &queue);
                     Some(self.pool.size_for(&entry.task, priority.class, is_contested))
                 }
-                State::Dying => None,
+                State::Waiting | State::Dying => None,
                 _ => entry.wanted_bytes,
             };
             let mut memory = Memory::Free;
@@ -147,7 +158,7 @@ impl Worker {
                     coming.push((priority.job(), bytes));
                 }
                 if memory == Memory::Free {
-                    self.give_memory((id, bytes), priority.class, queue.len(), context);
+                    self.give_memory((id, bytes), priority, queue.len(), context);
                 } else if !priority.is_on_trial {
                     memory_goes_before = Some(memory_goes_before.unwrap_or(priority).min(priority));
                     is_freed_for_turn |= memory == Memory::Coming && self.shares.goes_first(id);
@@ -166,8 +177,11 @@ impl Worker {
                 }
                 _ => {}
             }
-            *places -= usize::from(entry.state == State::Running);
-            free_trials -= usize::from(entry.state == State::Running && priority.is_on_trial);
+            if entry.state == State::Running {
+                *(if borrows { &mut lent_cores } else { places }) -= 1;
+                lent_cores += usize::from(entry.is_blocked() && !priority.is_lookup());
+                free_trials -= usize::from(priority.is_on_trial);
+            }
         }
         self.queue = queue;
     }
@@ -186,11 +200,12 @@ impl Worker {
         let favours_short_tasks = now.0.is_multiple_of(SHORT_TASKS_FIRST_EVERY);
         queue.sort_by_key(|&(priority, id)| {
             let entry = &self.tasks[&id];
+            let lets_burst_pass = priority.is_patient && entry.job.queue == Queue::Passes;
             if entry.is_yielding(now) || self.shares.goes_first(id) {
                 (0, None)
             } else if priority.level == 0 {
                 (1, None)
-            } else if favours_short_tasks && entry.is_short() {
+            } else if favours_short_tasks && entry.is_short() && !lets_burst_pass {
                 (2, Some(priority.arrival))
             } else {
                 (3, None)
@@ -199,25 +214,49 @@ impl Worker {
         queue
     }
 
-    /// Whether new replays and reads should leave room for those of another job.
-    fn is_memory_contested(&self, queue: &[(Priority, TaskId)]) -> bool {
-        let is_large = |(priority, id): &&(Priority, TaskId)| {
-            let footprint = self.tasks[id].task.profile.footprint;
-            !priority.is_lookup() && matches!(footprint, Footprint::Logging | Footprint::Large)
+    /// Whether a new replay or read should leave room for those of another job. With half the memory a replay leaves
+    /// several times as many summaries, so that is only for jobs that will take turns with each other.
+    fn is_memory_contested(&self, own: Priority, queue: &[(Priority, TaskId)]) -> bool {
+        let is_refusing = self.cores_refused() > 0;
+        let overtakes = |one: Priority, other: Priority| {
+            one.level < other.level
+                && one.arrival > other.arrival
+                && (is_refusing || !other.is_patient)
         };
-        let mut levels = queue.iter().filter(is_large).map(|(priority, _)| priority.level);
-        self.shares.are_contested()
-            || levels.next().is_some_and(|first| levels.any(|level| level != first))
+        let is_rival = |&(other, id): &(Priority, TaskId)| {
+            let footprint = self.tasks[&id].task.profile.footprint;
+            (overtakes(own, other) || overtakes(other, own))
+                && !other.is_lookup()
+                && matches!(footprint, Footprint::Logging | Footprint::Large)
+        };
+        self.shares.is_contested(own.job()) || queue.iter().any(is_rival)
     }
 
-    /// How many cores are wanted by no task, or only by those of far larger jobs than one of `level`.
-    pub(super) fn idle_cores(&self, level: u32, cores: u32) -> u32 {
-        let mut idle = cores;
-        for (priority, id) in &self.queue {
-            if priority.is_far_below(level) || priority.is_lookup() {
+    /// How many cores the session could have for its replays, and how many are spare for its other tasks.
+    pub(super) fn cores_left_for(&self, session: &Session) -> [u32; 2] {
+        let cold = session.jobs.values().filter(|job| job.standing.is_cold);
+        let level = cold.clone().map(|job| job.standing.level).min().unwrap_or(u32::MAX);
+        let waiting = cold.filter(|job| job.standing.uses_summaries);
+        let first = waiting.map(|job| (job.standing.level, job.arrival)).min();
+        let yields_to_replay = |other: Priority, id: TaskId| {
+            first.is_some_and(|first| {
+                let is_later = other.is_replay && (other.level, other.arrival) > first;
+                other.is_far_below(first.0) || (is_later && !self.shares.protects(id))
+            })
+        };
+        let is_spare =
+            |other: Priority, _| other.is_far_below(level) && other.class > Class::Interactive;
+        [self.cores_left(yields_to_replay), self.cores_left(is_spare)]
+    }
+
+    /// How many cores are wanted by no task, or only by those that `yield`.
+    fn cores_left(&self, yields: impl Fn(Priority, TaskId) -> bool) -> u32 {
+        let mut idle = self.limits.cores;
+        for &(priority, id) in &self.queue {
+            if yields(priority, id) || priority.is_lookup() {
                 continue;
             }
-            let entry = self.tasks.get(id).filter(|entry| !entry.awaits_handover());
+            let entry = self.tasks.get(&id).filter(|entry| !entry.awaits_handover());
             match entry.map(|entry| &entry.state) {
                 Some(State::Waiting) => return 0,
                 Some(State::Running | State::Suspended) => idle = idle.saturating_sub(1),
@@ -279,8 +318,7 @@ impl Worker {
         Memory::Coming
     }
 
-    /// A replay first seals what it has, if that was done within its job's share. A lookup waits for that only if the
-    /// job has lost work before.
+    /// A replay first seals what it has, if that was done within its job's share. A lookup waits for that only if the job has lost work before.
     fn preempt(
         &mut self,
         (victim, id): (Priority, TaskId),
@@ -288,19 +326,19 @@ impl Worker {
         context: &mut Context,
     ) {
         let entry = self.tasks.get_mut(&id).expect("it is queued");
+        let is_worth_waiting =
+            taker.level > 0 || self.shares.has_lost_work(victim.job(), context.now);
+        let seals = entry.had_turn || (victim.has_large_share && is_worth_waiting);
+        let cut = entry.worthwhile_cut().filter(|_| seals);
+        if cut.is_some() {
+            entry.yields_until.get_or_insert(context.now.after(YIELDING_LASTS_MAX));
+        }
+        let is_killed = !entry.is_yielding(context.now);
         if victim.arrival < taker.arrival || self.shares.goes_first(takers_id) {
-            let is_worth_waiting =
-                taker.level > 0 || self.shares.has_lost_work(victim.job(), context.now);
-            let seals = entry.had_turn || (victim.has_large_share && is_worth_waiting);
-            let cut = entry.worthwhile_cut().filter(|_| seals);
-            if cut.is_some() {
-                entry.yields_until.get_or_insert(context.now.after(YIELDING_LASTS_MAX));
-            }
-            let is_killed = !entry.is_yielding(context.now);
             self.shares.note_preemption(victim.job(), is_killed, context.now);
-            if !is_killed {
-                return cut.into_iter().for_each(|cut| self.stop_at(id, cut, context));
-            }
+        }
+        if !is_killed {
+            return cut.into_iter().for_each(|cut| self.stop_at(id, cut, context));
         }
         context.log(entry.job_id, Event::Preempted { task: id, memory_bytes: entry.memory_bytes });
         self.kill(id, context);
@@ -342,17 +380,17 @@ impl Worker {
     fn give_memory(
         &mut self,
         (id, bytes): (TaskId, u64),
-        class: Class,
+        priority: Priority,
         tasks_queued: usize,
         context: &mut Context,
     ) {
         let (entry, cores) = (&self.tasks[&id], context.limits.cores as usize);
         if entry.state != State::Waiting {
-            return self.grow(id, (class, bytes), context);
+            return self.grow(id, (priority.class, bytes), context);
         }
         let is_serial = entry.task.profile.is_serial;
         let threads = if is_serial { cores } else { 1 + cores.saturating_sub(tasks_queued) };
-        self.start(id, class, (bytes, threads as u32), context);
+        self.start(id, priority, (bytes, threads as u32), context);
     }
 
     fn grow(&mut self, id: TaskId, (class, bytes): (Class, u64), context: &mut Context) {
@@ -367,12 +405,12 @@ impl Worker {
     fn start(
         &mut self,
         id: TaskId,
-        class: Class,
+        priority: Priority,
         (bytes, threads): (u64, u32),
         context: &mut Context,
     ) {
         let entry = self.tasks.get_mut(&id).expect("it is queued");
-        let reservation = self.pool.reserve(id, entry, (class, bytes), context);
+        let reservation = self.pool.reserve(id, entry, (priority.class, bytes), context);
         (entry.state, entry.memory_bytes) = (State::Running, reservation.bytes);
         entry.started_at = context.trace_time;
         if let Some(meter) = &mut entry.replay {
@@ -386,6 +424,7 @@ impl Worker {
             executor: reservation.executor,
             memory_bytes: reservation.bytes,
             threads,
+            read_level: priority.read_level(),
         }));
     }
 }

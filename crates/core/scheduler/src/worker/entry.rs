@@ -6,7 +6,8 @@ use contrail_machine::{InstructionCount, Span};
 
 use super::handovers::Relay;
 use crate::{
-    JobId, JobSpec, Output, Phase, Position, ReplayOrder, TICK, TaskError, TaskId, TaskSpec,
+    Footprint, JobId, JobSpec, Output, Phase, Position, Reads, ReplayOrder, TICK, TaskError,
+    TaskId, TaskSpec,
     message::{ReplayReport, TaskReport},
     policy::LOOKUP_COST_MAX,
     tuning::{CONFIRMATION_LASTS, PACE_DECAY, PACE_TICKS_MIN, PLAIN_SPEEDUP},
@@ -33,6 +34,11 @@ pub(super) struct Entry {
     pub(super) started_at: Duration,
     pub(super) ran: Duration,
     pub(super) cpu: Duration,
+    pub(super) reads: Reads,
+    /// What it had cost before it was last started.
+    earlier_cpu: Duration,
+    /// What [`Reads::blocked`] was at the last three ticks.
+    pub(super) blocked_at_ticks: [Duration; 3],
     pub(super) replay: Option<ReplayMeter>,
     pub(super) relay: Relay,
 }
@@ -85,6 +91,9 @@ impl Entry {
             started_at,
             ran,
             cpu,
+            reads: Reads::default(),
+            earlier_cpu: Duration::ZERO,
+            blocked_at_ticks: Default::default(),
             replay,
             relay: Relay::default(),
         }
@@ -111,6 +120,15 @@ impl Entry {
     /// A planner moves such a replay before its executor is found stalled.
     pub(super) fn stands_still(&self) -> bool {
         self.replay.as_ref().is_some_and(|meter| meter.report.ticks_stalled > CONFIRMATION_LASTS)
+    }
+
+    /// Whether it has waited for the store during most of the last two ticks.
+    pub(super) fn is_blocked(&self) -> bool {
+        self.blocked_at_ticks[2] > self.blocked_at_ticks[0] + TICK
+    }
+
+    pub(super) fn may_borrow_core(&self) -> bool {
+        self.task.profile.footprint == Footprint::Small && !self.task.profile.needs_store
     }
 
     /// Where a replay could stop and seal now, if it has logged for as long as it took to get to its span.
@@ -147,14 +165,14 @@ impl Entry {
             Arc::make_mut(&mut self.task).memory_bytes_min = memory_bytes_min;
         }
         (self.state, self.memory_bytes, self.yields_until) = (State::Waiting, 0, None);
-        (self.had_turn, self.cpu) = (false, Duration::ZERO);
+        self.earlier_cpu += std::mem::take(&mut self.cpu);
+        self.had_turn = false;
     }
 
     pub(super) fn report(&self, id: TaskId, outputs_seen: usize) -> TaskReport {
         let first = outputs_seen.min(self.outputs.len());
         TaskReport {
             id,
-            query: self.job_id.query,
             outcome: match &self.state {
                 State::Ended(outcome) => Some(outcome.clone()),
                 _ => None,
@@ -162,7 +180,8 @@ impl Entry {
             outputs: (first, self.outputs[first..].to_vec()),
             memory_bytes: self.memory_bytes,
             ran: self.ran,
-            cpu: self.cpu,
+            cpu: self.earlier_cpu + self.cpu,
+            reads: self.reads,
             replay: self.replay.as_ref().map(|meter| meter.report),
             is_routine: self.is_routine(),
         }

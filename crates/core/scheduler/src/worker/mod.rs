@@ -33,7 +33,7 @@ use self::{
     summaries::Summaries,
 };
 use crate::{
-    Admission, BlobId, Effect, Failure, JobId, JobSpec, Limits, NodeId, Output, Position,
+    Admission, BlobId, Effect, Failure, JobId, JobSpec, Limits, NodeId, Output, Position, Reads,
     ReplayOrder, Series, StoreAccess, TaskError, TaskId, TaskSpec,
     context::Context,
     message::{
@@ -144,6 +144,8 @@ impl Worker {
         self.sessions.retain(|_, session| now.since(session.heard_at) < ORPHAN_LASTS);
         self.closed.retain(|_, (_, at)| now.since(*at) < ORPHAN_LASTS);
         for entry in self.tasks.values_mut().filter(|entry| entry.has_memory()) {
+            let [_, before, last] = entry.blocked_at_ticks;
+            entry.blocked_at_ticks = [before, last, entry.reads.blocked];
             if let Some(meter) = &mut entry.replay {
                 meter.tick(entry.state == State::Running, entry.cpu);
             }
@@ -151,7 +153,7 @@ impl Worker {
         self.handovers.tick(now);
         self.savepoints.tick(now);
         self.health.tick(context);
-        self.tick_shares(context);
+        self.tick_shares();
         self.tick_admission(now);
         self.pool.retire_unused(context);
         self.has_changed = true;
@@ -242,6 +244,10 @@ impl Worker {
             self.report_task(id);
         }
         self.note_cost(id, job, cpu);
+    }
+
+    pub(crate) fn task_read(&mut self, id: TaskId, reads: Reads) {
+        self.tasks.get_mut(&id).expect("only a running task reads").reads = reads;
     }
 
     pub(crate) fn task_outgrew(&mut self, id: TaskId) -> bool {
@@ -353,14 +359,16 @@ impl Worker {
         let with_memory = self.tasks.iter().filter(|(_, entry)| entry.has_memory());
         assert!(with_memory.clone().all(|(id, _)| self.pool.has_reservation(*id)));
         self.pool.check_invariants(with_memory.count());
-        let (mut on_cores, mut lookups) = (0, 0);
+        let (mut on_cores, mut lookups, mut lenders, mut borrowers) = (0, 0, 0, 0);
         for (priority, id) in &self.queue {
-            if self.tasks.get(id).is_some_and(|entry| entry.state == State::Running) {
+            if let Some(entry) = self.tasks.get(id).filter(|entry| entry.state == State::Running) {
                 *(if priority.is_lookup() { &mut lookups } else { &mut on_cores }) += 1;
+                lenders += usize::from(entry.is_blocked());
+                borrowers += usize::from(entry.may_borrow_core() && !priority.is_lookup());
             }
         }
-        let cores = self.limits.cores as usize;
-        assert!(on_cores <= cores, "limit: {on_cores} tasks run on {cores} cores");
+        let (cores, lent) = (self.limits.cores as usize, lenders.min(borrowers));
+        assert!(on_cores <= cores + lent, "limit: {on_cores} tasks run on {cores} cores");
         assert!(lookups <= cores * LOOKUPS_PER_CORE, "limit: {lookups} lookups run at once");
         assert_eq!(on_cores + lookups, self.load().tasks_running, "leak: an unwanted task runs");
     }
@@ -495,12 +503,11 @@ impl Worker {
             }
             Scope::Job(_) => (None, Room::default()),
         };
-        let cores = self.limits.cores;
-        let standings = session.jobs.values().map(|job| job.standing);
-        let level = standings.filter(|job| job.is_cold).map(|job| job.level).min();
+        let [idle_cores, spare_cores] = self.cores_left_for(session);
         let capacity = Capacity {
-            cores,
-            idle_cores: self.idle_cores(level.unwrap_or(u32::MAX), cores),
+            cores: self.limits.cores,
+            idle_cores,
+            spare_cores,
             room,
             size: self.limits.size(),
             store: self.store,

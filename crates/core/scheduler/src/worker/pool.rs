@@ -62,11 +62,21 @@ impl Pool {
     pub(super) fn size_for(&self, task: &TaskSpec, class: Class, is_contested: bool) -> u64 {
         let cores = u64::from(self.limits.cores);
         let share = self.task_bytes_max() / cores / SHARES_PER_CORE;
-        let large = share * (SHARES_PER_CORE - 1) / if is_contested { 2 } else { 1 };
+        let whole = share * (SHARES_PER_CORE - 1);
+        let large = whole / if is_contested { 2 } else { 1 };
         let usual = match (task.profile.footprint, class) {
+            // With only its least, a replay seals several times as many summaries.
+            (Footprint::Logging, _) if task.replay.is_some() => {
+                (task.memory_bytes_min / 2).saturating_mul(3).clamp(large, whole)
+            }
             (Footprint::Logging, _) => large,
-            (Footprint::Buffers(bytes), _) => {
-                large.min(task.memory_bytes_min.saturating_add(bytes))
+            (Footprint::Buffers { least, most }, _) => {
+                let has_replays = self.reservations.values().any(|held| held.is_replay);
+                large.min(task.memory_bytes_min.saturating_add(if has_replays {
+                    least
+                } else {
+                    most
+                }))
             }
             (_, Class::Lookup) => self.lookup_bytes() / cores / (LOOKUPS_PER_CORE as u64 / 2),
             (Footprint::Large, _) => large,
@@ -121,7 +131,8 @@ impl Pool {
         // Only these tasks can use the buffers that another has left, and they are the large ones.
         self.idle.sort_by_key(|idle| idle.bytes);
         let is_reusable = |idle: &IdleExecutor| idle.run == run && idle.bytes <= bytes;
-        let reused = match is_replay || matches!(task.profile.footprint, Footprint::Buffers(_)) {
+        let reused = match is_replay || matches!(task.profile.footprint, Footprint::Buffers { .. })
+        {
             true => self.idle.iter().rposition(is_reusable),
             false => self.idle.iter().position(is_reusable),
         };

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::{SessionId, Worker, dispatch::Arrival};
 use crate::{
     Series, Stored,
-    message::{Room, Scope},
+    message::{Room, Scope, Standing},
     tuning::{GUARANTEED_ROOM_DIVISOR, LATER_JOBS_AWAITED, SUSPECT_AFTER},
     units::Tick,
 };
@@ -73,8 +73,9 @@ impl Worker {
         theirs < ours && their_ticket.saturating_sub(our_ticket) <= LATER_JOBS_AWAITED
     }
 
-    /// That of the planner's first job. The least has the first claim.
+    /// That of the planner's first job that uses summaries. The least has the first claim.
     fn place_of(&self, id: SessionId) -> Option<(u32, Arrival)> {
-        self.sessions[&id].jobs.values().map(|job| (job.standing.disk_level, job.arrival)).min()
+        let level = |it: Standing| if it.uses_summaries { it.disk_level } else { u32::MAX };
+        self.sessions[&id].jobs.values().map(|job| (level(job.standing), job.arrival)).min()
     }
 }

@@ -16,7 +16,6 @@ use std::{
 use super::{Worker, dispatch::Priority, entry::State};
 use crate::{
     JobId, TICK, TaskId,
-    context::Context,
     policy::{
         LATE_FROM, LOOKUP_COST_MAX, OVERTAKING_CREDIT, OVERTAKING_SHARE, PREEMPTIONS_PER_TURN,
         SHARE_BESIDE_SMALL_TURN, SMALL_SHARE_DIVISOR, TURN_LASTS, TURN_LASTS_MAX,
@@ -85,9 +84,9 @@ impl Shares {
         self.is_overdrawn && self.protects(task)
     }
 
-    /// Whether some job has had to make way, and so is likely to again.
-    pub(super) fn are_contested(&self) -> bool {
-        self.turn.is_some() || self.accounts.values().any(|account| account.was_preempted)
+    /// Whether the job must share with a turn, or has had to make way and so is likely to again.
+    pub(super) fn is_contested(&self, job: JobId) -> bool {
+        self.turn.is_some() || self.accounts.get(&job).is_some_and(|account| account.was_preempted)
     }
 
     /// Whether later jobs have delayed the job by more than they should, with the delay that is `coming`. It lends a second in advance, or a quarter
@@ -141,7 +140,7 @@ impl Demand {
 
 impl Worker {
     /// Accounts for the tick that has passed, and decides whose turn the next is.
-    pub(super) fn tick_shares(&mut self, context: &mut Context) {
+    pub(super) fn tick_shares(&mut self) {
         let jobs = BTreeSet::from_iter(self.jobs().map(|(&id, _)| id));
         self.shares.accounts.retain(|job, _| jobs.contains(job));
         self.shares.turn.take_if(|turn| !jobs.contains(&turn.job));
@@ -173,7 +172,6 @@ impl Worker {
             (None, Some(next)) => self.begin_turn(next),
             (None, None) => {}
         }
-        self.shrink_replays_of_turn(context);
     }
 
     /// Brings the turn's tasks up to date with the queue, which is in the plain order.
@@ -327,18 +325,6 @@ impl Worker {
             if is_restoring { TURN_LASTS_MAX << account.doublings } else { account.longest_turn() };
         if turn.ticks_run >= longest || (turn.tasks.is_empty() && is_another_due) {
             (account.has_unfinished_turn, self.shares.turn) = (!turn.tasks.is_empty(), None);
-        }
-    }
-
-    /// A replay that began alone has the memory of two in a turn. So it seals, and its tail starts with less.
-    fn shrink_replays_of_turn(&mut self, context: &mut Context) {
-        let cut_of = |&(priority, id): &(Priority, TaskId)| {
-            let entry = self.tasks.get(&id).filter(|_| self.shares.protects(id))?;
-            let usual_bytes = self.pool.size_for(&entry.task, priority.class, true);
-            Some((id, entry.worthwhile_cut().filter(|_| entry.memory_bytes > usual_bytes)?))
-        };
-        for (id, cut) in Vec::from_iter(self.queue.iter().filter_map(cut_of)) {
-            self.stop_at(id, cut, context);
         }
     }
 

@@ -27,8 +27,9 @@ fn assert_unions_fit_the_budget(mut take_turn: impl FnMut(&mut Logger, u32)) {
             break;
         }
     }
-    logger.lowering.lower(&mut logger.tracker, Alive::Before(0), &mut logger.graph);
-    let bytes = logger.graph.unions.parents.len() * BYTES_PER_SEALED_UNION;
+    let mut graph = crate::seal::Graph::new();
+    logger.lowering.lower(&mut logger.tracker, Alive::Before(0), &mut graph);
+    let bytes = graph.unions.parents.len() * BYTES_PER_SEALED_UNION;
     assert!((BUDGET / 4..BUDGET / 8 * 9).contains(&bytes), "{bytes}");
 }
 

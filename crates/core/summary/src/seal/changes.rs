@@ -18,22 +18,14 @@ impl Changes {
     /// In ascending order of location.
     #[inline]
     pub(crate) fn add(&mut self, start: u32, tags: &[Tag]) {
-        self.note(start, start + tags.len() as u32);
+        Stretch::append(&mut self.written, start..start + tags.len() as u32);
         Port::append_tags(&mut self.kept, start, tags);
     }
 
     /// The same for a word whose bytes all have one tag.
     #[inline]
     pub(crate) fn add_uniform_word(&mut self, start: u32, tag: Tag) {
-        self.note(start, start + 4);
+        Stretch::append(&mut self.written, start..start + 4);
         Port::append_alike(&mut self.kept, start, tag, 4);
-    }
-
-    #[inline]
-    fn note(&mut self, start: u32, end: u32) {
-        match self.written.last_mut() {
-            Some(last) if last.end == start => last.end = end,
-            _ => self.written.push(Stretch { start, end }),
-        }
     }
 }

@@ -8,13 +8,15 @@ mod changes;
 mod fold;
 mod leaves;
 mod link;
+mod unsealed;
 mod uses;
 
 use std::collections::BTreeSet;
 
 use contrail_machine::Span;
 
-pub(crate) use self::{changes::Changes, uses::BUCKET_TAGS};
+pub use self::unsealed::Unsealed;
+pub(crate) use self::{changes::Changes, unsealed::SpareSpace, uses::BUCKET_TAGS};
 use self::{
     fold::UnionFolder,
     leaves::{Leaves, Numbered},
@@ -22,7 +24,7 @@ use self::{
     uses::{Buckets, Store, Use},
 };
 use crate::{
-    BLOCK, Events, Port, Ports, Reach, Reaches, Summary,
+    BLOCK, Events, Hub, Port, Ports, Reach, Reaches, Summary,
     adjacency::Sorter,
     prefetch::{prefetch, with_later},
     tag::Tag,
@@ -113,6 +115,7 @@ impl Sealer {
             outputs,
             input_events,
             output_events,
+            hub: Hub::default(),
         }
     }
 

@@ -8,19 +8,21 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_executor::is_resident;
 use contrail_graph::{Manifest, Objects, Read};
-use contrail_passes::Threads;
-use contrail_plans::{Helpers, Host, InTurn, LinkOutcome, OutputKind, read_manifest};
+use contrail_passes::{Threads, map_on_helpers};
+use contrail_plans::{
+    Helpers, Host, InTurn, LinkOutcome, OutputKind, read_manifest, threads_to_map,
+};
 use contrail_scheduler::{
     Blob, Failure, Saved, Stored, TaskError, bundle, tuning::RESERVATION_MIN,
 };
 use contrail_summary::Summary;
-use futures::{FutureExt, StreamExt, executor::block_on, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, executor::block_on, future::BoxFuture, stream};
 
 use super::{
     front::{Front, Response},
     inputs::{Digest, Inputs, Opened},
+    pieces::Checksums,
 };
 use crate::{
     files::PIECE_BYTES,
@@ -47,11 +49,14 @@ pub(super) struct TaskHost<'a> {
 struct FileWriter {
     file: File,
     hasher: Hasher,
+    /// For a summary.
+    checksums: Option<Checksums>,
     bytes: u64,
 }
 
 /// Outputs up to these sizes travel in messages. There is a result for every epoch, and few others.
 const INLINE_RESULT_BYTES_MAX: usize = 1 << 10;
+const PUTS_AT_ONCE: usize = 8;
 const INLINE_OTHER_BYTES_MAX: usize = 32 << 10;
 /// Reads of a graph go to the front in calls of about this size, which bounds what the front holds.
 const GRAPH_CALL_BYTES: u64 = 4 << 20;
@@ -90,10 +95,14 @@ impl<'a> TaskHost<'a> {
             Response { reply: Reply::Failed(reason), .. } => return Err(io::Error::other(reason)),
             _ => return Err(io::Error::other("there is no descriptor for it")),
         };
-        let hasher =
-            Hasher::new(self.order.exposes_summaries && matches!(content, Content::Summary(_)));
-        let mut writer = FileWriter { file, hasher, bytes: 0 };
+        let is_summary = matches!(content, Content::Summary(_));
+        let hasher = Hasher::new(self.order.exposes_summaries && is_summary);
+        let mut writer =
+            FileWriter { file, hasher, checksums: is_summary.then(Checksums::new), bytes: 0 };
         write(&mut writer)?;
+        if let Some(checksums) = writer.checksums.take() {
+            writer.write_all(&checksums.finish())?;
+        }
         let (bytes, hash) = (writer.bytes, writer.hasher.finish());
         drop(writer);
         self.hand_over(&FromExecutor::Written { content, bytes, hash }, &[])?;
@@ -114,7 +123,7 @@ impl<'a> TaskHost<'a> {
         Ok(())
     }
 
-    /// A summary that this node wrote, and that has not left the page cache since, needs no hashing.
+    /// Of a summary that this node wrote, only the pieces that have left the page cache since need hashing.
     fn map(&self, stored: Stored, is_summary: bool) -> Result<Bytes, TaskError> {
         let early = lock(&self.opening).extract_if(.., |(file, _)| *file == stored).next();
         let Response { reply, file, .. } = match early {
@@ -128,7 +137,7 @@ impl<'a> TaskHost<'a> {
         let is_cryptographic = is_summary && self.order.exposes_summaries;
         let digest = Digest { hash: stored.hash, is_cryptographic };
         let is_trusted = matches!(reply, Reply::TrustedFile(stamp) if stamp == opened.stamp());
-        if !(is_summary && is_trusted && is_resident(&bytes)) {
+        if !(is_summary && is_trusted && opened.are_absent_pieces_sound(&bytes, digest)) {
             if !digest.fits(&bytes) {
                 return Err(TaskError::Missing(stored));
             }
@@ -156,6 +165,12 @@ impl Host for TaskHost<'_> {
         Summary::from_bytes(self.map(file, true)?).map_err(|_| TaskError::Missing(file))
     }
 
+    fn open_summaries(&self, files: &[Stored]) -> Result<Vec<Summary>, TaskError> {
+        let threads = threads_to_map(files.iter().map(|file| file.bytes).sum(), self);
+        let open = |&file: &Stored| self.open_summary(file);
+        map_on_helpers(self, threads.min(files.len()), files.iter(), open).into_iter().collect()
+    }
+
     fn expect_summaries(&self, files: &[Stored]) {
         let open = |&file: &Stored| (file, self.front.call(Call::Open(file), &[]).boxed());
         lock(&self.opening).extend(files.iter().map(open));
@@ -177,23 +192,20 @@ impl Host for TaskHost<'_> {
     }
 
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {
-        if bytes.len() <= self.inline_bytes_max(kind) {
+        let inline_bytes_max = match kind {
+            OutputKind::Result => INLINE_RESULT_BYTES_MAX,
+            OutputKind::Note => usize::MAX,
+            OutputKind::Carried { .. } | OutputKind::Text { .. } => INLINE_OTHER_BYTES_MAX,
+        };
+        if bytes.len() <= inline_bytes_max {
             return self.hand_over(&FromExecutor::Inline(kind), bytes);
         }
         self.write_file(Content::Other(kind), |file| file.write_all(bytes)).map(drop)
     }
 
-    fn emit_saved(&self, kind: OutputKind, saved: Saved) {
+    fn emit_saved(&self, saved: Saved) {
         // If it is held back, the task fails when it ends.
-        _ = self.hand_over(&FromExecutor::Saved(kind, saved), &[]);
-    }
-
-    fn inline_bytes_max(&self, kind: OutputKind) -> usize {
-        match kind {
-            OutputKind::Result => INLINE_RESULT_BYTES_MAX,
-            OutputKind::Note => usize::MAX,
-            OutputKind::Carried { .. } | OutputKind::Text { .. } => INLINE_OTHER_BYTES_MAX,
-        }
+        _ = self.hand_over(&FromExecutor::Saved(saved), &[]);
     }
 
     fn objects(&self) -> &dyn Objects {
@@ -290,6 +302,17 @@ impl Objects for TaskHost<'_> {
         let call = self.front.call(Call::WriteGraph { name: name.to_owned() }, &bytes);
         payload(name, block_on(call)).map(drop)
     }
+
+    fn put_all(
+        &self,
+        objects: &mut dyn Iterator<Item = (String, Vec<u8>)>,
+    ) -> Result<(), contrail_graph::Error> {
+        let put = |(name, bytes): (String, Vec<u8>)| {
+            let call = self.front.call(Call::WriteGraph { name: name.clone() }, &bytes);
+            async move { payload(&name, call.await).map(drop) }
+        };
+        block_on(stream::iter(objects).map(put).buffer_unordered(PUTS_AT_ONCE).try_collect())
+    }
 }
 
 pub(super) fn payload(name: &str, response: Response) -> Result<Bytes, contrail_graph::Error> {
@@ -310,6 +333,7 @@ impl Write for FileWriter {
         // A piece of this size is still in the processor's cache when the kernel copies it.
         let piece = &bytes[..bytes.len().min(256 << 10)];
         self.hasher.update(piece);
+        self.checksums.iter_mut().for_each(|checksums| checksums.update(piece));
         self.file.write_all(piece)?;
         self.bytes += piece.len() as u64;
         Ok(piece.len())

@@ -13,9 +13,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_executor::{excludes_writers, major_faults};
+use contrail_executor::{absent_pieces, excludes_writers, major_faults};
 use contrail_scheduler::{Stored, TaskError};
 
+use super::pieces::{self, PIECE_BYTES};
 use crate::{files::Stamp, lock, protocol::Hasher};
 
 #[derive(Default)]
@@ -99,6 +100,14 @@ impl Opened {
             Opened { stored, file, stamp, excluded_writers, major_faults: major_faults() },
             bytes,
         ))
+    }
+
+    /// For a summary, all of whose `bytes` these are. A forger could remake its checksums, so they are no stand-in for a
+    /// cryptographic digest.
+    pub(super) fn are_absent_pieces_sound(&self, bytes: &Bytes, digest: Digest) -> bool {
+        let absent = absent_pieces(bytes, PIECE_BYTES);
+        absent.is_empty()
+            || (!digest.is_cryptographic && pieces::are_sound(&self.file, bytes.len(), &absent))
     }
 
     pub(super) fn stamp(&self) -> Stamp {

@@ -5,6 +5,7 @@ mod fresh_objects;
 mod front;
 mod host;
 mod inputs;
+mod pieces;
 mod question;
 mod replay;
 mod scouting;
@@ -14,14 +15,14 @@ mod tests;
 use std::sync::{Arc, mpsc};
 
 use contrail_executor::{Channel, release_memory, tune_allocator};
-use contrail_plans::{Method, Work, execute};
+use contrail_plans::{Method, Work, execute, execute_with_guest};
 use contrail_scheduler::ReplayOrder;
 
 pub(crate) use self::scouting::Recorded;
 use self::{
     front::Front,
     host::{LastManifest, TaskHost},
-    replay::{Replayer, open_recording},
+    replay::{LazyGuest, Replayer, open_recording},
     scouting::Scouter,
 };
 use crate::{Inspector, inspection, protocol::FromExecutor};
@@ -55,6 +56,10 @@ pub fn serve_with(channel: Channel, inspectors: &[Inspector]) {
             } else if let Work::Sweep { span, .. } = order.task.work {
                 Replayer::reuse(&mut replayer, &front, &order, order.job.layout.recording)
                     .and_then(|replayer| replayer.sweep(&host, &order, span))
+            } else if order.job.may_run_guest_for_hubs(&order.task.work) {
+                let mut guest = LazyGuest::new(&mut replayer, &front, &order);
+                execute_with_guest(&order.job, &order.task.work, &mut guest, &host)
+                    .map_err(Into::into)
             } else {
                 if replayer.take().is_some() {
                     release_memory();

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use contrail_executor::release_memory;
-use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Memory, Span};
 use contrail_plans::answer_question;
 use contrail_query::Observed;
@@ -36,7 +35,7 @@ fn summarize(front: &Arc<Front>, order: &Order, span: Span) -> Result<Vec<Summar
     assert!(span.end <= recording.facts().instructions, "{span} is not in the recording");
     let memory = Memory::new().map_err(|_| TaskError::OutOfMemory)?;
     let mut replay = recording.replay_from(span.start, memory).map_err(failure)?;
-    let (native, mut logger) = (Native::of(recording.program()), Logger::new());
+    let (native, mut logger) = (replay.native(), Logger::new());
     let (mut summaries, mut at, lead_in) = (Vec::new(), span.start, query.observed.lead_in());
     while at < span.end {
         let (observed, cut) =

@@ -9,13 +9,12 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_executor::release_memory;
-use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Memory, Span};
-use contrail_plans::{BlockInterval, SweepMemory, Sweeper};
+use contrail_plans::{BlockInterval, Guest, HubKeeper, SweepMemory, Sweeper};
 use contrail_query::Observed;
 use contrail_recording::{InBulk, Recording, Replay, WholeObjects};
 use contrail_scheduler::{Failure, Phase, TaskError};
-use contrail_summary::{EventTooLarge, Logger};
+use contrail_summary::{EventTooLarge, Logger, Stretch};
 use object_store::{Extensions, path::Path};
 
 use super::{front::Front, host::TaskHost};
@@ -32,6 +31,14 @@ pub(super) struct Replayer {
     logger: Logger,
     /// `None` if it seals summaries.
     sweeper: Option<Sweeper>,
+}
+
+/// Opens the recording only once a task needs it, which a visit seldom does.
+pub(super) struct LazyGuest<'a> {
+    replayer: &'a mut Option<Replayer>,
+    replay: Option<Replay>,
+    front: &'a Arc<Front>,
+    order: &'a Order,
 }
 
 /// Tells the front where a replay is, and keeps it within the span that it may cover.
@@ -54,6 +61,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(25);
 
 impl Replayer {
     /// Buffers that grew under another guest, another kind of task or a larger limit could pass this task's limit.
+    /// The guest's own pages count in the limit of every task that runs it.
     pub(super) fn reuse<'a>(
         earlier: &'a mut Option<Replayer>,
         front: &Arc<Front>,
@@ -61,11 +69,17 @@ impl Replayer {
         recording: [u8; 32],
     ) -> Result<&'a mut Replayer, TaskError> {
         let is_sweep = order.task.work.is_sweep();
-        let kind = |it: &Replayer| (it.recording.id().0, it.memory_bytes, it.sweeper.is_some());
-        if earlier.take_if(|one| kind(one) != (recording, order.memory_bytes, is_sweep)).is_some() {
+        if earlier.take_if(|it| it.recording.id().0 != recording).is_some() {
             release_memory();
         }
-        if let Some(replayer) = earlier.take() {
+        if let Some(mut replayer) = earlier.take() {
+            if replayer.memory_bytes > order.memory_bytes || replayer.sweeper.is_some() != is_sweep
+            {
+                (replayer.logger, replayer.sweeper) =
+                    (Logger::new(), is_sweep.then(Sweeper::default));
+                release_memory();
+            }
+            replayer.memory_bytes = order.memory_bytes;
             return Ok(earlier.insert(replayer));
         }
         let recording = open_recording(front, order)?;
@@ -88,12 +102,22 @@ impl Replayer {
         let graph_bytes = graph_budget(order)?;
         let mut stepper =
             Stepper { front: host.front, last_report: (Phase::Restoring, Instant::now()) };
-        let mut replay = self.restore(span.start, &mut stepper)?;
-        let (native, query, mut bytes) =
-            (Native::of(replay.machine().program()), &order.job.query, 0);
+        let lead_in = HubKeeper::lead_in_start(&order.job, span.start);
+        let mut replay = self.restore(lead_in, &mut stepper)?;
+        if replay.machine().cpu.instructions < lead_in {
+            // It has been told to stop.
+            self.memory = Some(replay.into_memory());
+            return Ok(());
+        }
+        let mut hubs = HubKeeper::lead_in(&order.job, span.start, |hub, until| {
+            let end = self.log_with_hub(&mut replay, order, hub, until)?;
+            Ok((self.logger.find_hub(end), end))
+        })?;
+        let (native, query, mut bytes) = (replay.native(), &order.job.query, 0);
         loop {
             let start = replay.machine().cpu.instructions;
-            let mut cut = cuts.iter().copied().find(|&cut| cut > start).unwrap_or(span.end);
+            let cut = cuts.iter().copied().find(|&cut| cut > start).unwrap_or(span.end);
+            let mut cut = hubs.cut(start, cut);
             let (mut observed, shared_until) = (&query.observed, order.job.series.shared_until);
             if start < shared_until {
                 (observed, cut) = (&Observed::Outputs, cut.min(shared_until));
@@ -103,6 +127,7 @@ impl Replayer {
                 break;
             }
             self.logger.begin(replay.machine(), query.policy, observed, graph_bytes);
+            self.logger.assume_hub(hubs.take_words());
             if *observed == Observed::Outputs {
                 self.logger.end_epoch_at(
                     (graph_bytes / memory_divisor.max(1)).max(DIVIDED_GRAPH_BYTES_MIN),
@@ -112,11 +137,12 @@ impl Replayer {
             while at < stop {
                 replay.run(stop, &mut native.logging(&mut self.logger)).map_err(failure)?;
                 at = replay.machine().cpu.instructions;
-                let has_room = self.logger.tidy().map_err(too_large)?;
+                let has_room =
+                    self.logger.tidy().map_err(too_large)? && !hubs.has_lost_hub(&self.logger);
                 stop = if has_room { stepper.next_stop(at, cut) } else { at };
             }
             stepper.report(Phase::Sealing, at, at);
-            let summary = self.logger.seal(at);
+            let summary = hubs.seal(&mut self.logger, at);
             bytes +=
                 host.write_file(Content::Summary(summary.span), |file| summary.write_to(file))?;
         }
@@ -138,23 +164,31 @@ impl Replayer {
         }
         let memory = self.take_memory()?;
         let mut replay = self.recording.replay_from(span.start, memory).map_err(failure)?;
-        let (native, logger) = (Native::of(replay.machine().program()), &mut self.logger);
+        let logger = &mut self.logger;
         let interval = BlockInterval::make(job, span, host, &mut |observed| {
             logger.begin(replay.machine(), job.query.policy, observed, log_bytes as usize);
-            let mut at = replay.machine().cpu.instructions;
-            loop {
-                let stop = span.end.min(InstructionCount(at.0 + Logger::STRIDE));
-                replay.run(stop, &mut native.logging(logger)).map_err(failure)?;
-                at = replay.machine().cpu.instructions;
-                if !logger.tidy().map_err(too_large)? || at == span.end {
-                    return Ok(logger.make_blocks(at));
-                }
-            }
+            let end = log_epoch(&mut replay, logger, span.end)?;
+            Ok(logger.make_blocks(end))
         })?;
         self.memory = Some(replay.into_memory());
         let sweeper = self.sweeper.get_or_insert_default();
         interval.prepare(job, sweeper, host);
         Ok(interval.sweep(job, &host.await_frontier()?, sweeper, host)?)
+    }
+
+    fn log_with_hub(
+        &mut self,
+        replay: &mut Replay,
+        order: &Order,
+        hub: Vec<Stretch>,
+        until: InstructionCount,
+    ) -> Result<InstructionCount, TaskError> {
+        assert!(until <= self.recording.facts().instructions, "{until} is not in the recording");
+        // The task may be holding a frontier and summaries too.
+        let budget = graph_budget(order)? / if order.task.work.is_replay() { 1 } else { 2 };
+        self.logger.begin(replay.machine(), order.job.query.policy, &Observed::Outputs, budget);
+        self.logger.assume_hub(hub);
+        log_epoch(replay, &mut self.logger, until)
     }
 
     fn take_memory(&mut self) -> Result<Memory, TaskError> {
@@ -182,6 +216,42 @@ impl Replayer {
     }
 }
 
+impl<'a> LazyGuest<'a> {
+    pub(super) fn new(
+        replayer: &'a mut Option<Replayer>,
+        front: &'a Arc<Front>,
+        order: &'a Order,
+    ) -> LazyGuest<'a> {
+        if replayer.take_if(|one| one.memory_bytes != order.memory_bytes).is_some() {
+            release_memory();
+        }
+        LazyGuest { replayer, replay: None, front, order }
+    }
+}
+
+impl Guest for LazyGuest<'_> {
+    fn restore(&mut self, at: InstructionCount) -> Result<(), TaskError> {
+        graph_budget(self.order)?;
+        let recording = self.order.job.layout.recording;
+        let replayer = Replayer::reuse(self.replayer, self.front, self.order, recording)?;
+        let memory = self.replay.take().map(Replay::into_memory);
+        let memory = memory.map_or_else(|| replayer.take_memory(), Ok)?;
+        self.replay = Some(replayer.recording.replay_from(at, memory).map_err(failure)?);
+        Ok(())
+    }
+
+    fn log(
+        &mut self,
+        hub: Vec<Stretch>,
+        until: InstructionCount,
+    ) -> Result<(&mut Logger, InstructionCount), TaskError> {
+        let restored = self.replayer.as_mut().zip(self.replay.as_mut());
+        let (replayer, replay) = restored.expect("it has been restored");
+        let end = replayer.log_with_hub(replay, self.order, hub, until)?;
+        Ok((&mut replayer.logger, end))
+    }
+}
+
 impl Stepper<'_> {
     /// How far toward `goal` the replay may go before it asks again.
     fn next_stop(&mut self, at: InstructionCount, goal: InstructionCount) -> InstructionCount {
@@ -200,6 +270,24 @@ impl Stepper<'_> {
             self.front.report_position();
         }
         stop
+    }
+}
+
+/// Goes on until `until`, or until the logger is full, and returns where it has stopped.
+fn log_epoch(
+    replay: &mut Replay,
+    logger: &mut Logger,
+    until: InstructionCount,
+) -> Result<InstructionCount, TaskError> {
+    let native = replay.native();
+    loop {
+        let stop =
+            until.min(InstructionCount(replay.machine().cpu.instructions.0 + Logger::STRIDE));
+        replay.run(stop, &mut native.logging(logger)).map_err(failure)?;
+        let at = replay.machine().cpu.instructions;
+        if !logger.tidy().map_err(too_large)? || at == until {
+            return Ok(at);
+        }
     }
 }
 

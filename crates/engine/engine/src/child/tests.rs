@@ -55,5 +55,11 @@ async fn nothing_leaves_a_task_whose_summary_changed_while_it_was_read() {
         Ok(())
     };
     assert_eq!(ask(serve).await, Ok(()));
+    // Nothing else would notice wrong checksums, since the whole file's hash then decides.
+    for entry in cache.path().read_dir().unwrap() {
+        let file = File::open(entry.unwrap().path()).unwrap();
+        let len = file.metadata().unwrap().len() as usize;
+        assert!(pieces::are_sound(&file, len, &Vec::from_iter(0..=len / pieces::PIECE_BYTES)));
+    }
     assert_eq!(ask(serve_one_task).await, Err(Failure::Recording("[true, true, true]".into())));
 }

@@ -36,8 +36,8 @@ pub(super) struct State {
     pub(super) first_length: RecordingId,
     /// The one that the task was last told to log.
     pub(super) length: RecordingId,
-    /// One for each job that prepares ahead, in order.
-    pub(super) lengths_ahead: Vec<RecordingId>,
+    /// The one that a wave replays, while there is one.
+    pub(super) wave_length: Option<RecordingId>,
     /// What the last task's reservation has grown to. One with less could not have the same executor.
     pub(super) memory_bytes: u64,
     pub(super) sweep: Sweep,
@@ -47,7 +47,7 @@ pub(super) struct State {
 #[derive(Debug)]
 pub(super) enum Sweep {
     Listing,
-    /// The listing may have the root of a tip that has yet to be reported.
+    /// The listing may have the root of a tip that has yet to be reported, or what an index is still being made from.
     Listed(Vec<String>),
     /// Whatever the present tip does not need of these is needless.
     Due(Vec<String>),
@@ -64,7 +64,12 @@ impl Desk {
     }
 
     /// Returns the reply's payload.
-    pub(crate) fn answer(&self, call: FollowerCall, grant: &Grant) -> Result<Vec<u8>, String> {
+    pub(crate) fn answer(
+        &self,
+        call: FollowerCall,
+        grant: &Grant,
+        idle_cores: u32,
+    ) -> Result<Vec<u8>, String> {
         let (state, now) = (&mut *lock(&self.state), self.now());
         if state.shift != Some(grant.job_id.query) {
             return Err("the stream has no use for this task".into());
@@ -73,7 +78,7 @@ impl Desk {
         match call {
             FollowerCall::Begin => Ok(encode(&state.course.begin_task(now))),
             FollowerCall::NextStep(position) => {
-                let step = state.course.next_step(position, now);
+                let step = state.course.next_step(position, idle_cores, now);
                 if let Some(Step::Log { length, .. }) = step {
                     state.length = RecordingId(length);
                 }
@@ -84,10 +89,14 @@ impl Desk {
                 if waiting + report.needless.len() > NEEDLESS_NAMES_MAX {
                     return Err("too many objects wait to be deleted".into());
                 }
+                state.sweep = match std::mem::replace(&mut state.sweep, Sweep::Done) {
+                    Sweep::Listed(names) | Sweep::Due(names) if report.withholds_objects => {
+                        Sweep::Listed(names)
+                    }
+                    Sweep::Listed(names) => Sweep::Due(names),
+                    sweep => sweep,
+                };
                 state.course.note_report(*report, now);
-                if let Sweep::Listed(names) = &mut state.sweep {
-                    state.sweep = Sweep::Due(std::mem::take(names));
-                }
                 self.wake_director.notify_one();
                 self.wake_owner.notify_one();
                 Ok(Vec::new())

@@ -5,22 +5,21 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use contrail_machine::InstructionCount;
 use contrail_plans::{
-    Duty, Job,
-    stream::{Assignment, Course, EPOCH_INSTRUCTIONS, Means, Merged, Role, Stretch},
+    Job,
+    stream::{Assignment, Chore, Course, EPOCH_INSTRUCTIONS, Means, Merged},
 };
-use contrail_recording::RecordingId;
+use contrail_recording::{Lineage, RecordingId};
 use contrail_scheduler::{Admission, Failure, Layout, QueryId, Series};
-use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::BoxFuture,
-    stream::{BoxStream, FuturesUnordered},
-};
-use serde::de::DeserializeOwned;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::sleep;
 
-use super::{Desk, Goal, Halt, HashedFinding, StreamId, desk::Sweep};
+use super::{
+    Desk, Goal, Halt, HashedFinding, StreamId,
+    desk::{State, Sweep},
+};
 use crate::{Engine, Findings, Monitor, Run, driver::Driver, jobs, lock};
 
 /// An epoch of a sparse guest fits, and so does a second of a dense one.
@@ -35,15 +34,14 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct Director {
     jobs: Jobs,
     desk: Arc<Desk>,
-    following: Option<Shift>,
-    /// The stretches that are being prepared, in order.
-    preparing: Vec<BoxStream<'static, Result<Stretch, Failure>>>,
+    following: Option<UnderWay<()>>,
+    wave: Option<UnderWay<Bytes>>,
     merging: FuturesUnordered<BoxFuture<'static, Result<Merged, Failure>>>,
 }
 
-/// The follower's job.
-struct Shift {
-    outcome: BoxFuture<'static, Result<(), Failure>>,
+/// A job that replays the run.
+struct UnderWay<T> {
+    outcome: BoxFuture<'static, Result<T, Failure>>,
     monitor: Monitor,
     /// Where the length begins that it was made for.
     length_start: InstructionCount,
@@ -65,9 +63,9 @@ struct Seat(Arc<Driver>, QueryId);
 impl Director {
     pub(super) fn new(engine: Engine, id: StreamId, desk: Arc<Desk>) -> Director {
         let folder = format!("{:016x}", rand::random::<u64>());
-        let (following, preparing, merging) = Default::default();
+        let (following, wave, merging) = Default::default();
         let jobs = Jobs { engine, id, folder, layout: None };
-        Director { jobs, desk, following, preparing, merging }
+        Director { jobs, desk, following, wave, merging }
     }
 
     pub(super) async fn run(mut self) -> Halt {
@@ -88,38 +86,31 @@ impl Director {
     }
 
     async fn start_jobs(&mut self) -> Result<(), Halt> {
+        let cores = self.jobs.engine.0.cores_for_query();
+        self.with_course(|course| course.note_cores(cores));
         self.with_course(|course| course.judge())?;
         self.follow().await?;
-        self.spread().await?;
+        self.begin_wave().await?;
         Ok(self.merge().await?)
     }
 
     async fn take_news(&mut self) -> Result<(), Failure> {
         let desk = self.desk.clone();
         let following = async { Some(self.following.as_mut()?.outcome.as_mut().await) };
-        let preparing = async { Some(self.preparing.first_mut()?.try_next().await) };
+        let wave = async { Some(self.wave.as_mut()?.outcome.as_mut().await) };
         tokio::select! {
             Some(outcome) = following => {
-                let state = &mut *lock(&desk.state);
-                let start = state.course.goal().span.start;
-                let may_have_expired = self.following.take().is_some_and(|it| it.length_start < start);
+                let (state, job) = (&mut *lock(&desk.state), self.following.take());
                 state.shift = None;
                 state.course.end_shift();
                 match outcome {
-                    // The next shift reads the newest length.
-                    Err(Failure::Recording(_) | Failure::Unavailable(_)) if may_have_expired => {
+                    Err(failure) if job.is_some_and(|it| it.has_lost_length(&failure, &state.course)) => {
                         state.course.want_report();
                     }
                     outcome => outcome?,
                 }
             }
-            Some(outcome) = preparing => match outcome? {
-                Some(stretch) => self.with_course(|course| course.note_stretch(stretch)),
-                None => {
-                    drop(self.preparing.remove(0));
-                    lock(&desk.state).lengths_ahead.remove(0);
-                }
-            },
+            Some(outcome) = wave => self.end_wave(outcome)?,
             Some(outcome) = self.merging.next() => {
                 let merged = outcome?;
                 self.with_course(|course| course.note_merged(merged));
@@ -151,31 +142,44 @@ impl Director {
             let _seat = seat;
             run.next_findings().await.map(drop)
         };
-        self.following = Some(Shift { outcome: follow.boxed(), monitor, length_start });
+        self.following = Some(UnderWay { outcome: follow.boxed(), monitor, length_start });
         Ok(())
     }
 
-    /// Has other workers prepare the next stretches, if the follower is far behind.
-    async fn spread(&mut self) -> Result<(), Failure> {
-        let cores = self.jobs.engine.0.cores_for_query();
-        let goal = self.with_course(|course| course.wants_help(cores).then(|| course.goal()));
-        let Some(goal) = goal else { return Ok(()) };
-        let checkpoints = &self.jobs.layout(&goal).await?.checkpoints;
-        let assignment = lock(&self.desk.state).course.spread(checkpoints, cores);
-        if let Some(assignment) = assignment {
-            lock(&self.desk.state).lengths_ahead.push(RecordingId(assignment.goal.length));
-            self.preparing.push(self.jobs.start(&assignment).await?);
+    /// Gives a long backlog to all workers.
+    async fn begin_wave(&mut self) -> Result<(), Failure> {
+        let now = self.desk.now();
+        let Some(assignment) = self.with_course(|it| it.begin_wave(now)) else { return Ok(()) };
+        lock(&self.desk.state).wave_length = Some(RecordingId(assignment.goal.length));
+        self.jobs.layout.take_if(|(layout, _)| layout.recording != assignment.goal.length);
+        let mut run = self.jobs.start(&assignment).await?;
+        let (monitor, length_start) = (run.monitor(), assignment.goal.span.start);
+        let link = async move { Ok(run.next_findings().await?.unwrap_or_default()) };
+        self.wave = Some(UnderWay { outcome: link.boxed(), monitor, length_start });
+        Ok(())
+    }
+
+    fn end_wave(&mut self, outcome: Result<Bytes, Failure>) -> Result<(), Failure> {
+        let job = self.wave.take().expect("it has been under way");
+        let cpu_time = job.monitor.progress().cpu;
+        let State { course, wave_length, .. } = &mut *lock(&self.desk.state);
+        *wave_length = None;
+        match outcome {
+            Ok(answer) => course.note_wave(&answer, cpu_time, self.desk.now())?,
+            Err(Failure::OverBudget(_)) => course.do_without_waves(),
+            Err(failure) if job.has_lost_length(&failure, course) => course.end_wave(),
+            Err(failure) => return Err(failure),
         }
         Ok(())
     }
 
     async fn merge(&mut self) -> Result<(), Failure> {
-        let Some(mut assignment) = self.with_course(Course::begin_merge) else { return Ok(()) };
-        let mut volumes = self.jobs.start(&assignment).await?;
-        let Some(Role::Merge(job)) = assignment.roles.pop() else { unreachable!("it is a merge") };
+        let Some(assignment) = self.with_course(Course::begin_merge) else { return Ok(()) };
+        let mut findings = Findings::<()>::new(self.jobs.start(&assignment).await?);
+        let Chore::Merge(job) = assignment.chore else { unreachable!("it is a merge") };
         let merge = async move {
-            let volume = volumes.try_next().await?.expect("there is one for each request");
-            Ok(Merged { job, volume })
+            let finding: HashedFinding = findings.decode_next(|_| Ok(())).await?;
+            Ok(Merged { job, volume: finding.decode()? })
         };
         self.merging.push(merge.boxed());
         Ok(())
@@ -183,6 +187,14 @@ impl Director {
 
     fn with_course<T>(&self, act: impl FnOnce(&mut Course) -> T) -> T {
         act(&mut lock(&self.desk.state).course)
+    }
+}
+
+impl<T> UnderWay<T> {
+    /// Whether the start of its length may have expired under it. The next job then reads the newest.
+    fn has_lost_length(&self, failure: &Failure, course: &Course) -> bool {
+        matches!(failure, Failure::Recording(_) | Failure::Unavailable(_))
+            && self.length_start < course.goal().span.start
     }
 }
 
@@ -210,24 +222,20 @@ impl Jobs {
         let logger_bytes = LOGGER_BYTES_MAX.min(self.engine.size().task_memory_bytes / 4) as usize;
         let layout = self.layout(&assignment.goal).await?;
         let guest_bytes =
-            if assignment.duty() == Duty::MergeVolumes { 0 } else { layout.guest_bytes };
+            if matches!(assignment.chore, Chore::Merge(_)) { 0 } else { layout.guest_bytes };
         let memory_bytes = memory_bytes_min.max(guest_bytes.saturating_add(TASK_BYTES));
         let means = Means { folder, logger_bytes, memory_bytes };
-        Ok(assignment.job(Series::of_outputs(run, policy), layout, &means))
+        let mut job = assignment.job(Series::of_outputs(run, policy), layout, &means);
+        if matches!(assignment.chore, Chore::Wave(_)) {
+            // It shares summaries and a planner, which only lengths with the same start can do.
+            job.series.run = Lineage { run, start: layout.start }.series();
+        }
+        Ok(job)
     }
 
-    /// Starts a job whose tasks each find one thing.
-    async fn start<T: DeserializeOwned + Send + 'static>(
-        &mut self,
-        assignment: &Assignment,
-    ) -> Result<BoxStream<'static, Result<T, Failure>>, Failure> {
-        let (job, count) = (self.make(assignment, 0).await?, assignment.roles.len());
-        let run = Run::of_job(&self.engine, QueryId(rand::random()), job, Admission::Granted);
-        let next = async |mut findings: Findings<T>| {
-            let finding: HashedFinding = findings.decode_next(|_| Ok(())).await?;
-            Ok(Some((finding.decode()?, findings)))
-        };
-        Ok(futures::stream::try_unfold(Findings::new(run), next).take(count).boxed())
+    async fn start(&mut self, assignment: &Assignment) -> Result<Run, Failure> {
+        let job = self.make(assignment, 0).await?;
+        Ok(Run::of_job(&self.engine, QueryId(rand::random()), job, Admission::Granted))
     }
 
     async fn layout(&mut self, goal: &Goal) -> Result<&Layout, Failure> {

@@ -1,7 +1,7 @@
-//! What a merge or a prepared stretch sends to its stream's director.
+//! What a merge sends to its stream's director.
 //!
 //! The scheduler takes a task's text to be the same in every attempt, and lets a second attempt go on from the byte that
-//! the first had reached. But these findings name objects of their own attempt. So each carries its hash.
+//! the first had reached. But this finding names objects of its own attempt. So it carries its hash.
 
 use contrail_scheduler::Failure;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

@@ -5,7 +5,7 @@
 //!
 //! All work is done by ordinary jobs. The *follower's* task logs, names and publishes for as long as there is
 //! something to do, and then ends. Its replay and its names stay in its executor for the next task, but only as a
-//! cache: any executor can resume from the tip. Other tasks merge volumes, and prepare epochs if it falls behind.
+//! cache: any executor can resume from the tip. Other jobs merge volumes, and link a long backlog in waves.
 
 mod desk;
 mod director;
@@ -77,7 +77,7 @@ impl Engine {
             shift: None,
             first_length: RecordingId(goal.length),
             length: RecordingId(goal.length),
-            lengths_ahead: Vec::new(),
+            wave_length: None,
             memory_bytes: 0,
             sweep: Sweep::Listing,
         });
@@ -162,7 +162,7 @@ impl Stream {
     pub fn lengths_in_use(&self) -> HashSet<RecordingId> {
         let state = lock(&self.desk.state);
         let followed = state.shift.iter().flat_map(|_| [state.first_length, state.length]);
-        followed.chain(state.lengths_ahead.iter().copied()).collect()
+        followed.chain(state.wave_length).collect()
     }
 
     async fn objects_of(&self, tip: &Tip) -> Result<HashSet<String>, Failure> {

@@ -44,7 +44,7 @@ proptest! {
         cores in 1..6_u32,
         observed in observed(),
     ) {
-        let guest = Guest::random(seed, 4000);
+        let guest = Guest::random(seed, 4000).with_random_look_ups(seed);
         let (recording, history) = (record(&guest, checkpoint_every), guest.history());
         let config = Config { summary_bytes_per_query: 0, ..config(cores, stride) };
         Runtime::new().unwrap().block_on(async {

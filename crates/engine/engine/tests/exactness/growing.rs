@@ -64,7 +64,10 @@ impl Run {
 
     /// Each length lists at least the last `kept` instructions.
     fn try_recording(seed: u64, kept: u64) -> Run {
-        let (guest, store) = (Guest::random(seed, INSTRUCTIONS), Arc::new(InMemory::new()));
+        let (guest, store) = (
+            Guest::random(seed, INSTRUCTIONS).with_random_look_ups(seed),
+            Arc::new(InMemory::new()),
+        );
         let (sender, saved) = mpsc::channel();
         let mut traffic = TrafficReader::new(io::Cursor::new(guest.traffic.clone())).unwrap();
         let messages = std::iter::from_fn(|| {
@@ -182,8 +185,9 @@ impl Streams for Run {
         _ = self.tip.subscribe().wait_for(has_come).await;
     }
 
-    async fn report_unreadable(&self, _: StreamId, _: &StreamView) -> Result<(), Failure> {
-        if self.stale_tips.lock().unwrap().pop().is_none() {
+    async fn report_unreadable(&self, _: StreamId, view: &StreamView) -> Result<(), Failure> {
+        let is_replaced = self.tip.borrow().as_ref().and_then(Tip::root) != view.root.as_ref();
+        if self.stale_tips.lock().unwrap().pop().is_none() && !is_replaced {
             self.tip.send_replace(None);
             self.discards.notify_one();
         }
@@ -386,15 +390,29 @@ async fn another_node_goes_on_from_a_tip_and_deletes_what_was_never_published() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn other_tasks_prepare_epochs_for_a_follower_that_is_far_behind() {
+async fn a_follower_that_is_far_behind_gives_its_backlog_to_waves() {
     for seed in 0..4 {
         let run = Run::record(seed);
         let engine = run.start(config(4, Some(150)));
         run.link_as_stream(&engine, goal(run.last())).await;
         assert!(check(&engine, run.last(), &Query::default()).await);
-        let prepared = |object: &ObjectMeta| object.location.as_ref().contains("/ahead/");
-        assert!(!run.objects().await.iter().any(prepared));
-        assert!(engine.statistics().tasks["prepare ahead"].count > 1);
+        assert!(engine.statistics().tasks["solve"].count > 1);
+    }
+}
+
+/// Among the jobs of the run's first start, a wave would have their planner cut their epochs by its own length.
+#[tokio::test(flavor = "multi_thread")]
+async fn waves_share_their_summaries_with_the_lengths_that_have_their_start() {
+    for (_, run) in runs_that_lose_inputs().take(3) {
+        let (engine, last) = (run.start(config(4, Some(150))), run.last());
+        run.link_as_stream(&engine, Goal { kept_from: last.span().start, ..goal(last) }).await;
+        let by_waves = engine.statistics().instructions_logged;
+        assert!(by_waves > 0);
+        run.tip.send_replace(None);
+        assert!(!check(&engine, last, &Query::default()).await);
+        let again = engine.statistics().instructions_logged - by_waves;
+        // The follower itself links a rest of under twelve epochs, and leaves no summaries of that.
+        assert!(again < 12 * 150, "{again} instructions were logged beside the waves' {by_waves}");
     }
 }
 

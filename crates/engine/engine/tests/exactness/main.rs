@@ -1,7 +1,9 @@
 //! The engine equals the oracle on random programs, queries and cuts.
 
 mod blocks;
+mod ends;
 mod growing;
+mod hubs;
 mod links;
 mod questions;
 mod room;
@@ -71,10 +73,12 @@ async fn link(engine: &Engine, recording: &Recording, policy: Policy) -> GraphSt
 /// The queries share an engine, so later ones also reuse and work around earlier ones' epochs.
 /// Each is asked before its policy is linked, and after.
 fn check(seed: u64, instructions: u64, checkpoint_every: u64, config: Config) {
-    let guest = Guest::random(seed, instructions);
+    let guest = Guest::random(seed, instructions).with_random_look_ups(seed);
     let (history, recording) = (guest.history(), record(&guest, checkpoint_every));
     let queries =
         (0..QUERIES_PER_GUEST).map(|number| random_query(seed.wrapping_add(number), &history));
+    let queries =
+        queries.flat_map(|query| [false, true].map(|ends| Query { ends, ..query.clone() }));
     let cases: Vec<_> = queries.map(|query| (oracle(&guest, &query), query)).collect();
     Runtime::new().unwrap().block_on(async {
         let engine =

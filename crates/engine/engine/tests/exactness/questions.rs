@@ -39,7 +39,7 @@ proptest! {
         stride in prop::option::of(200..3000_u64),
         questions in prop::collection::vec(observed(), 8),
     ) {
-        let guest = Guest::random(seed, 4000);
+        let guest = Guest::random(seed, 4000).with_random_look_ups(seed);
         let (recording, history) = (record(&guest, 700), guest.history());
         let policy = random_query(seed, &history).policy;
         let queries = Vec::from_iter((0..).zip(questions).map(|(number, observed)| {
@@ -64,7 +64,7 @@ proptest! {
         stride in 5..1500_u64,
         questions in prop::collection::vec(observed(), 12),
     ) {
-        let guest = Guest::random(seed, 4000);
+        let guest = Guest::random(seed, 4000).with_random_look_ups(seed);
         let (recording, history, policy) = (record(&guest, 700), guest.history(), Policy::Table);
         Runtime::new().unwrap().block_on(async {
             let graphs = Arc::new(InMemory::new());

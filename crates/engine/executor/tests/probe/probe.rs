@@ -120,7 +120,7 @@ fn work(file: &File) {
     file.set_len(7).unwrap();
     file.try_clone().unwrap().sync_data().unwrap();
     assert_eq!(file.metadata().unwrap().len(), 7);
-    assert!(contrail_executor::is_resident(&map(file).unwrap()));
+    assert!(contrail_executor::absent_pieces(&map(file).unwrap(), 1 << 16).is_empty());
 }
 
 /// Touches memory as fast as it can, and keeps a count of the MiB in its own place in the file.

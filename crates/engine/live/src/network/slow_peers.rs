@@ -29,7 +29,7 @@ impl Network {
 
     /// Waits up to `patience` for the peer of a full channel, while the whole guest is held up.
     pub(crate) fn await_peer(&mut self, channel: Channel, patience: Duration, inbox: &mut Inbox) {
-        if inbox.version >= Version::Two {
+        if inbox.version == Version::Four {
             self.await_events(patience);
             return self.flush();
         }

@@ -1,8 +1,10 @@
 //! Restoring checkpoints.
 
-use contrail_machine::{Cpu, Machine, Page};
+use contrail_jit::Vectors;
+use contrail_machine::{Cpu, Machine, Memory, PAGE_SIZE, Page, set_bits};
+use contrail_summary::prefetch;
 
-use super::{Checkpoint, LINE_SIZE, Line, PAGE_HEADER_SIZE, lines_mut, set_bits, xor};
+use super::{Checkpoint, Encoding, Flaw, Lines, lines, words};
 use crate::{Error, Recording, stream::StreamReader};
 
 /// Takes a newly loaded machine through a key and the deltas after it.
@@ -10,6 +12,15 @@ use crate::{Error, Recording, stream::StreamReader};
 pub(crate) struct CheckpointReader<'a> {
     stream: StreamReader,
     chain: std::slice::Iter<'a, Checkpoint>,
+    encoding: Encoding,
+    page_limit: usize,
+}
+
+/// The memory into which one checkpoint's pages go.
+pub(super) struct PageSink<'a> {
+    pub(super) is_key: bool,
+    memory: &'a mut Memory,
+    last_page: Option<Page>,
     page_limit: usize,
 }
 
@@ -21,8 +32,9 @@ impl<'a> CheckpointReader<'a> {
         let first = recording.start().checkpoint_bytes;
         let end_of = |checkpoints: &[Checkpoint]| checkpoints.last().map_or(first, |last| last.end);
         let stream = recording.state_reader(end_of(&checkpoints[..key])..end_of(checkpoints));
-        let page_limit = recording.contents().pages as usize;
-        CheckpointReader { stream, chain: checkpoints[key..].iter(), page_limit }
+        let (encoding, page_limit) =
+            (recording.contents().encoding, recording.contents().pages as usize);
+        CheckpointReader { stream, chain: checkpoints[key..].iter(), encoding, page_limit }
     }
 
     /// Brings `machine` to the next checkpoint of the chain, if there is one. Its state hash is
@@ -38,34 +50,53 @@ impl<'a> CheckpointReader<'a> {
             .filter(|cpu| is_plausible(cpu, checkpoint))
             .ok_or_else(|| checkpoint.damaged("holds registers that do not fit the manifest"))?;
 
-        let mut last_page = None;
+        let sink = &mut PageSink::new(&mut machine.memory, checkpoint.is_key, self.page_limit);
         while self.stream.offset() < checkpoint.end {
-            let header = self.stream.read(PAGE_HEADER_SIZE)?;
-            let number = u32::from_le_bytes(*header.first_chunk().expect("the header is whole"));
-            let mask = u64::from_le_bytes(*header.last_chunk().expect("the header is whole"));
-            last_page = Page::new(number).filter(|&page| Some(page) > last_page);
-            let lines = last_page
-                .and_then(|page| lines_mut(&mut machine.memory, page))
-                .ok_or_else(|| {
-                    checkpoint
-                        .damaged("holds a page out of order, or one that the guest cannot write")
-                })?;
-            let stored = self.stream.read(mask.count_ones() as usize * LINE_SIZE)?;
-            let stored = set_bits(mask).zip(stored.as_chunks().0);
-            if checkpoint.is_key {
-                set_bits(!mask).for_each(|line| lines[line] = [0; LINE_SIZE]);
-                stored.for_each(|(line, bytes): (usize, &Line)| lines[line] = *bytes);
-            } else {
-                stored.for_each(|(line, bytes)| lines[line] = xor(&lines[line], bytes));
-            }
-            if machine.memory.used_pages().len() > self.page_limit {
-                return Err(checkpoint.damaged("holds more pages than the manifest allows"));
-            }
+            let outcome = match self.encoding {
+                Encoding::Lines => lines::read_page(&mut self.stream, sink),
+                Encoding::Words => words::read_segment(&mut self.stream, sink, Vectors::best()),
+            };
+            outcome.and_then(|()| sink.check_page_limit()).map_err(|flaw| match flaw {
+                Flaw::Unreadable(error) => error,
+                Flaw::Malformed(problem) => checkpoint.damaged(problem),
+            })?;
         }
         if self.stream.offset() != checkpoint.end {
             return Err(checkpoint.damaged("does not end where the manifest says"));
         }
         Ok(Some(checkpoint))
+    }
+}
+
+impl<'a> PageSink<'a> {
+    pub(super) fn new(memory: &'a mut Memory, is_key: bool, page_limit: usize) -> PageSink<'a> {
+        PageSink { is_key, memory, last_page: None, page_limit }
+    }
+
+    /// The pages must ascend.
+    pub(super) fn open(&mut self, number: u32) -> Result<&mut Lines, Flaw> {
+        self.check_page_limit()?;
+        self.last_page = Page::new(number).filter(|&page| Some(page) > self.last_page);
+        let bytes =
+            self.last_page.and_then(|page| self.memory.write(page.address(), PAGE_SIZE as u32));
+        let bytes = bytes.ok_or(Flaw::Malformed(
+            "holds a page out of order, or one that the guest cannot write",
+        ))?;
+        Ok(bytes.as_chunks_mut().0.try_into().expect("a page is whole lines"))
+    }
+
+    /// Only a hint, that these lines will soon be written.
+    pub(super) fn prefetch(&self, number: u32, mask: u64) {
+        if let Some(page) = Page::new(number) {
+            set_bits(mask).for_each(|line| prefetch(super::lines(self.memory, page), line));
+        }
+    }
+
+    fn check_page_limit(&self) -> Result<(), Flaw> {
+        if self.memory.used_pages().len() > self.page_limit {
+            return Err(Flaw::Malformed("holds more pages than the manifest allows"));
+        }
+        Ok(())
     }
 }
 

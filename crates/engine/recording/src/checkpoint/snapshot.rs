@@ -5,119 +5,159 @@
 
 use std::{num::NonZero, thread};
 
-use contrail_machine::{MEMORY_END, Memory, PAGE_SIZE, Page};
+use contrail_machine::{MEMORY_END, Memory, PAGE_SIZE, Page, set_bits};
 
-use super::{LINE_SIZE, Line, PAGE_HEADER_SIZE, page_header, set_bits, xor};
+use super::{
+    Lines, ZERO_PAGE, differing_lines, lines,
+    words::{Columns, Sorter},
+};
 use crate::state_hash::{PageHash, StateHasher};
-
-type Lines = [Line; PAGE_SIZE / LINE_SIZE];
 
 /// More would add little, since they all share the host's memory.
 const MOST_THREADS: usize = 6;
 /// Starting a thread costs about as much as comparing a few dozen pages.
 const LEAST_PAGES_A_THREAD: usize = 512;
+/// Memory is cut into regions of this many pages. No thread's share and no segment ends within one, so the
+/// stored bytes do not depend on the number of threads.
+const REGION_PAGES: u32 = 128;
 
 #[derive(Debug)]
 pub(super) struct Snapshot {
     /// By number. A page that is missing is zero.
     pages: Vec<Option<Box<Lines>>>,
-    parts: Vec<Part>,
+    threads: usize,
 }
 
 /// What one thread has found.
-#[derive(Debug, Default)]
+#[derive(Default)]
 struct Part {
     hashes: Vec<(Page, PageHash)>,
-    /// As it is stored. It is left unfinished if it grows too large to be of use.
-    delta: Vec<u8>,
+    /// By region. They are left unfinished once they are too large to be of use.
+    delta: Vec<Columns>,
     delta_size: usize,
 }
 
 impl Snapshot {
     pub(super) fn of(memory: &Memory) -> Snapshot {
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        Snapshot::with_threads(memory, cores.min(MOST_THREADS))
+    }
+
+    pub(super) fn with_threads(memory: &Memory, threads: usize) -> Snapshot {
         let mut pages = vec![None; MEMORY_END as usize / PAGE_SIZE];
         for &page in memory.used_pages() {
             pages[page.number() as usize] = Some(Box::new(*lines(memory, page)));
         }
-        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
-        Snapshot { pages, parts: (0..threads).map(|_| Part::default()).collect() }
+        Snapshot { pages, threads }
+    }
+
+    pub(super) fn page(&self, page: Page) -> Option<&Lines> {
+        self.pages[page.number() as usize].as_deref()
     }
 
     /// Brings itself and `hasher` up to date with the `changed` pages, which ascend. Returns the
-    /// pieces of the delta, unless they would take more than `allowance` bytes.
+    /// delta by region, unless it has been found to take more than `allowance` bytes.
     pub(super) fn catch_up(
         &mut self,
         memory: &Memory,
         changed: &[Page],
         hasher: &mut StateHasher,
         allowance: usize,
-    ) -> Option<Vec<&[u8]>> {
-        let share = changed.len().div_ceil(self.parts.len()).max(LEAST_PAGES_A_THREAD);
-        let parts = &mut self.parts[..changed.len().div_ceil(share)];
-        thread::scope(|scope| {
-            let mut below = &mut self.pages[..];
-            for (index, (changed, part)) in changed.chunks(share).zip(&mut *parts).enumerate().rev()
-            {
-                let own = below.split_off_mut(changed[0].number() as usize..);
-                let own = own.expect("the pages ascend");
-                let mut compare = move || part.compare(memory, changed, own, allowance);
-                if index == 0 {
-                    compare();
-                } else {
-                    scope.spawn(compare);
-                }
-            }
-        });
+    ) -> Option<Vec<Columns>> {
+        let shares = self.shares(changed);
+        let mut below = &mut self.pages[..];
+        let mut shares = Vec::from_iter(shares.into_iter().rev().map(|changed| {
+            let own = below.split_off_mut(changed[0].number() as usize..);
+            (changed, own.expect("the pages ascend"))
+        }));
+        shares.reverse();
+        let parts = on_threads(shares, |(changed, own)| Part::of(memory, changed, own, allowance));
         for &(page, hash) in parts.iter().flat_map(|part| &part.hashes) {
             hasher.set(page, hash);
         }
         let size: usize = parts.iter().map(|part| part.delta_size).sum();
-        (size <= allowance).then(|| parts.iter().map(|part| &part.delta[..]).collect())
+        (size <= allowance).then(|| parts.into_iter().flat_map(|part| part.delta).collect())
     }
+
+    /// What a key holds of `pages`, which ascend, by region.
+    pub(super) fn whole(&self, memory: &Memory, pages: &[Page]) -> Vec<Columns> {
+        let parts = on_threads(self.shares(pages), |pages| {
+            let sorter = &mut Sorter::new();
+            Vec::from_iter(regions(pages).map(|region| {
+                let mut columns = Columns::default();
+                for &page in region {
+                    let now = lines(memory, page);
+                    columns.add(page, differing_lines(now, &ZERO_PAGE), [&ZERO_PAGE, now], sorter);
+                }
+                columns
+            }))
+        });
+        parts.into_iter().flatten().collect()
+    }
+
+    /// Gives each thread about as many of the `pages`.
+    fn shares<'a>(&self, pages: &'a [Page]) -> Vec<&'a [Page]> {
+        batches(pages, pages.len().div_ceil(self.threads).max(LEAST_PAGES_A_THREAD)).collect()
+    }
+}
+
+/// Cuts `pages` between regions, into parts that all but the last have at least `least` pages.
+pub(super) fn batches(mut pages: &[Page], least: usize) -> impl Iterator<Item = &[Page]> {
+    std::iter::from_fn(move || {
+        let last = region_of(pages.get(least - 1).or(pages.last())?);
+        pages.split_off(..pages.partition_point(|page| region_of(page) <= last))
+    })
+}
+
+fn regions(pages: &[Page]) -> impl Iterator<Item = &[Page]> {
+    pages.chunk_by(|page, next| region_of(page) == region_of(next))
+}
+
+fn region_of(page: &Page) -> u32 {
+    page.number() / REGION_PAGES
+}
+
+/// The calling thread takes the first share.
+fn on_threads<S: Send, T: Send>(shares: Vec<S>, work: impl Fn(S) -> T + Sync) -> Vec<T> {
+    thread::scope(|scope| {
+        let (mut shares, work) = (shares.into_iter(), &work);
+        let own = shares.next();
+        let others = Vec::from_iter(shares.map(|share| scope.spawn(move || work(share))));
+        let others = others.into_iter().map(|other| other.join().expect("it does not panic"));
+        own.map(work).into_iter().chain(others).collect()
+    })
 }
 
 impl Part {
     /// `earlier` starts with the first of the `changed` pages.
-    fn compare(
-        &mut self,
+    fn of(
         memory: &Memory,
         changed: &[Page],
         earlier: &mut [Option<Box<Lines>>],
         allowance: usize,
-    ) {
-        self.hashes.clear();
-        self.delta.clear();
-        self.delta_size = 0;
-        for &page in changed {
-            let now = lines(memory, page);
-            let earlier = &mut earlier[(page.number() - changed[0].number()) as usize];
-            let is_first_use = earlier.is_none();
-            let earlier = earlier.get_or_insert_with(|| Box::new([[0; LINE_SIZE]; _]));
-            let mask = differing_lines(now, earlier);
-            // A restored machine must know every page that was written, since zeros carry taint too.
-            if mask == 0 && !is_first_use {
-                continue;
+    ) -> Part {
+        let (mut part, sorter) = (Part::default(), &mut Sorter::new());
+        for region in regions(changed) {
+            let mut columns = Columns::default();
+            for &page in region {
+                let now = lines(memory, page);
+                let earlier = &mut earlier[(page.number() - changed[0].number()) as usize];
+                let is_first_use = earlier.is_none();
+                let earlier = earlier.get_or_insert_with(|| Box::new(ZERO_PAGE));
+                let mask = differing_lines(now, earlier);
+                // A restored machine must know every page that was written, since zeros carry taint too.
+                if mask == 0 && !is_first_use {
+                    continue;
+                }
+                part.hashes.push((page, PageHash::of(page, memory)));
+                if part.delta_size <= allowance {
+                    columns.add(page, mask, [earlier, now], sorter);
+                }
+                set_bits(mask).for_each(|line| earlier[line] = now[line]);
             }
-            self.hashes.push((page, PageHash::of(page, memory)));
-            self.delta_size += PAGE_HEADER_SIZE + mask.count_ones() as usize * LINE_SIZE;
-            if self.delta_size <= allowance {
-                self.delta.extend(page_header(page, mask));
-                set_bits(mask).for_each(|line| self.delta.extend(xor(&earlier[line], &now[line])));
-            }
-            set_bits(mask).for_each(|line| earlier[line] = now[line]);
+            part.delta_size += columns.size();
+            part.delta.push(columns);
         }
+        part
     }
-}
-
-pub(super) fn lines(memory: &Memory, page: Page) -> &Lines {
-    memory.page(page).as_chunks().0.try_into().expect("a page is whole lines")
-}
-
-/// Bit `n` is set if line `n` of the two pages differs.
-pub(super) fn differing_lines(left: &Lines, right: &Lines) -> u64 {
-    left.iter().zip(right).enumerate().fold(0, |mask, (line, (left, right))| {
-        let words = xor(left, right);
-        let any = words.as_chunks().0.iter().fold(0, |any, &word| any | u64::from_ne_bytes(word));
-        mask | u64::from(any != 0) << line
-    })
 }

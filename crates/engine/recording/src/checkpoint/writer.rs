@@ -1,15 +1,17 @@
 //! Taking checkpoints, on the guest's thread: it compares and copies, and others compress.
 
-use std::{convert::Infallible, sync::Arc};
+use std::sync::Arc;
 
-use contrail_machine::{InstructionCount, Machine, Memory, PAGE_SIZE, Program};
+use contrail_machine::{InstructionCount, Machine, Memory, PAGE_SIZE, Page, Program};
 
 use super::{
-    Checkpoint, LINE_SIZE, chain_allowance, page_header, set_bits,
-    snapshot::{Snapshot, differing_lines, lines},
+    Checkpoint, Encoding, chain_allowance, lines,
+    snapshot::{Snapshot, batches},
+    words::{Columns, segments, write_segment},
 };
 use crate::{
     Error, Start,
+    chunk::{Level, MAX_CONTENT_BYTES},
     state_hash::{StateHash, StateHasher},
     stream::{Mark, StreamWriter},
     tail::OpenChunks,
@@ -19,6 +21,8 @@ use crate::{
 /// A checkpoint ends a chunk that has at least this much, so that restoring it fetches nothing of
 /// the next. Smaller ones share chunks.
 const MIN_CHUNK_BYTES: usize = 1 << 20;
+/// A key is encoded this many pages at a time, which bounds the memory that it takes.
+const KEY_BATCH_PAGES: usize = 8192;
 
 #[derive(Debug)]
 pub(crate) struct CheckpointWriter {
@@ -34,6 +38,7 @@ pub(crate) struct CheckpointWriter {
 
 /// Gives the bytes that a [`CheckpointWriter`] has stored, from a replay.
 pub(crate) struct CheckpointEncoder {
+    encoding: Encoding,
     previous: Snapshot,
 }
 
@@ -41,7 +46,7 @@ impl CheckpointWriter {
     pub(crate) fn new(program: Arc<Program>) -> Result<CheckpointWriter, Error> {
         let previous = Machine::new(program, Memory::new().map_err(Error::host)?).memory;
         Ok(CheckpointWriter {
-            stream: StreamWriter::default(),
+            stream: StreamWriter::with_level(Level::Tight),
             checkpoints: Vec::new(),
             hasher: StateHasher::new(&previous),
             previous: Snapshot::of(&previous),
@@ -82,20 +87,24 @@ impl CheckpointWriter {
     ) -> Option<Start> {
         self.before_last = may_end_a_tail.then(|| self.stream.mark());
         let changed = machine.memory.take_changed_pages();
-        let cpu = postcard::to_stdvec(&machine.cpu).expect("numbers always encode");
-        let allowance = (self.chain_allowance as usize).checked_sub(1 + cpu.len());
+        let registers = encode_registers(machine);
+        let allowance = (self.chain_allowance as usize).checked_sub(registers.len());
         let (memory, hasher) = (&machine.memory, &mut self.hasher);
         let delta = self.previous.catch_up(memory, &changed, hasher, allowance.unwrap_or(0));
-        let delta = allowance.and(delta);
+        let size_of = |delta: &[Columns]| segments(delta).iter().map(|(_, size)| size).sum();
+        let delta = delta.filter(|delta| Some(size_of(delta)) <= allowance);
         let is_key = delta.is_none();
 
         let start = self.stream.len();
         if is_key {
             self.stream.cut(uploader);
         }
-        let Ok(()) = encode::<Infallible>(&cpu, delta, memory, |bytes| {
-            self.stream.write(bytes, uploader);
-            Ok(())
+        self.stream.write(&registers, uploader);
+        for_each_segment(delta, &self.previous, memory, |parts, size| {
+            if self.stream.pending().len() + size > MAX_CONTENT_BYTES {
+                self.stream.cut(uploader);
+            }
+            write_segment(parts, &mut |bytes| self.stream.write(bytes, uploader));
         });
         let size = self.stream.len() - start;
         self.chain_allowance =
@@ -117,7 +126,7 @@ impl CheckpointWriter {
 
     /// Writes a key, with which all later drafts begin.
     pub(crate) fn begin_again(&mut self, machine: &mut Machine, uploader: &mut Uploader) -> Start {
-        (self.stream, self.checkpoints) = Default::default();
+        (self.stream, self.checkpoints) = (StreamWriter::with_level(Level::Tight), Vec::new());
         self.end_chain();
         let start = self.write(machine, false, uploader).expect("it follows no chain");
         self.stream.cut(uploader);
@@ -145,50 +154,65 @@ impl CheckpointWriter {
 
 impl CheckpointEncoder {
     /// `machine` is at a checkpoint, or at the start of its run.
-    pub(crate) fn after(machine: &Machine) -> CheckpointEncoder {
-        CheckpointEncoder { previous: Snapshot::of(&machine.memory) }
+    pub(crate) fn after(machine: &Machine, encoding: Encoding) -> CheckpointEncoder {
+        CheckpointEncoder { encoding, previous: Snapshot::of(&machine.memory) }
     }
 
     /// `machine` has come to the next checkpoint.
-    pub(crate) fn encode(
-        &mut self,
-        machine: &Machine,
-        is_key: bool,
-        write: impl FnMut(&[u8]) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let (memory, mut pages) = (&machine.memory, machine.memory.used_pages().to_vec());
-        pages.sort_unstable();
-        let allowance = if is_key { 0 } else { usize::MAX };
+    pub(crate) fn encode(&mut self, machine: &Machine, is_key: bool, mut write: impl FnMut(&[u8])) {
+        let (memory, pages) = (&machine.memory, writable_pages(&machine.memory));
+        write(&encode_registers(machine));
+        if self.encoding == Encoding::Lines {
+            for &page in &pages {
+                lines::write_page(
+                    page,
+                    memory,
+                    self.previous.page(page).filter(|_| !is_key),
+                    &mut write,
+                );
+            }
+        }
+        let allowance = if is_key || self.encoding == Encoding::Lines { 0 } else { usize::MAX };
         let delta = self.previous.catch_up(memory, &pages, &mut StateHasher::default(), allowance);
-        let cpu = postcard::to_stdvec(&machine.cpu).expect("numbers always encode");
-        encode(&cpu, delta.filter(|_| !is_key), memory, write)
+        if self.encoding == Encoding::Words {
+            let delta = delta.filter(|_| !is_key);
+            for_each_segment(delta, &self.previous, memory, |parts, _| {
+                write_segment(parts, &mut write)
+            });
+        }
     }
 }
 
-/// Without a `delta`, the checkpoint is a key.
-fn encode<E>(
-    cpu: &[u8],
-    delta: Option<Vec<&[u8]>>,
+/// With their length before them.
+fn encode_registers(machine: &Machine) -> Vec<u8> {
+    let cpu = postcard::to_stdvec(&machine.cpu).expect("numbers always encode");
+    [&[cpu.len() as u8], &cpu[..]].concat()
+}
+
+/// Gives each segment's parts and its size. Without a `delta`, the checkpoint is a key.
+fn for_each_segment(
+    delta: Option<Vec<Columns>>,
+    snapshot: &Snapshot,
     memory: &Memory,
-    mut write: impl FnMut(&[u8]) -> Result<(), E>,
-) -> Result<(), E> {
-    write(&[cpu.len() as u8])?;
-    write(cpu)?;
-    if let Some(pieces) = delta {
-        return pieces.into_iter().try_for_each(write);
+    mut take: impl FnMut(&[Columns], usize),
+) {
+    let pages = if delta.is_none() { writable_pages(memory) } else { Vec::new() };
+    let mut parts = delta.unwrap_or_default();
+    for batch in batches(&pages, KEY_BATCH_PAGES) {
+        parts.extend(snapshot.whole(memory, batch));
+        let mut full = segments(&parts);
+        // The next batch may add to the last.
+        let (open, _) = full.pop().expect("a key lists every page");
+        full.into_iter().for_each(|(range, size)| take(&parts[range], size));
+        parts.drain(..open.start);
     }
+    segments(&parts).into_iter().for_each(|(range, size)| take(&parts[range], size));
+}
+
+/// In ascending order.
+fn writable_pages(memory: &Memory) -> Vec<Page> {
     let mut pages = memory.used_pages().to_vec();
     pages.retain(|page| memory.is_writable(page.address(), PAGE_SIZE as u32));
     pages.sort_unstable();
-    for page in pages {
-        let lines = lines(memory, page);
-        let mask = differing_lines(lines, &[[0; LINE_SIZE]; _]);
-        write(&page_header(page, mask))?;
-        if mask == u64::MAX {
-            write(lines.as_flattened())?;
-        } else {
-            set_bits(mask).try_for_each(|line| write(&lines[line]))?;
-        }
-    }
-    Ok(())
+    pages
 }

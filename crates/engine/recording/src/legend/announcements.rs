@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     ARGUMENTS_CHANNEL, CONTROL_CHANNEL, ChannelInfo, Connection, FIRST_WRITTEN_FILE_CHANNEL,
+    Opening,
 };
 use crate::{Error, EventBytes, Outline, Recording, Side};
 
@@ -29,6 +30,7 @@ pub(super) struct Announcement {
     channel: Channel,
     /// A traffic file may open a connection without giving its ends.
     pub(super) info: Option<ChannelInfo>,
+    is_dialled: bool,
     is_from_outside: bool,
     event: Event,
 }
@@ -75,7 +77,8 @@ pub(super) fn announced_in(
     let announcement = |line: &str| {
         let (channel, info) = parse(line, side)?;
         let is_from_outside = line.starts_with("open ") && line.ends_with(" outside");
-        Some(Announcement { channel, info, is_from_outside, event })
+        let is_dialled = line.starts_with("connected ");
+        Some(Announcement { channel, info, is_dialled, is_from_outside, event })
     };
     Ok(String::from_utf8_lossy(bytes).split('\n').filter_map(announcement).collect())
 }
@@ -86,6 +89,11 @@ impl Announcement {
         let Announcement { channel, is_from_outside, event: opening, .. } = *self;
         let connection = Connection { channel, peer, local, dialled, is_from_outside, opening };
         (channel < ARGUMENTS_CHANNEL).then_some(connection)
+    }
+
+    pub(super) fn opening(&self) -> Option<Opening> {
+        let is_file = matches!(self.info, Some(ChannelInfo::File { .. }));
+        (!is_file).then_some(Opening { dialled: self.is_dialled, event: self.event })
     }
 
     /// What its entry in a table takes.

@@ -8,6 +8,7 @@ use contrail_machine::{InstructionCount, MAP_PARTS, Span, WriteMap};
 use super::{LEVELS, MapId, Maps, Tile};
 use crate::{
     Error, Stamp,
+    chunk::Level,
     uploader::{Ticket, Uploader},
 };
 
@@ -128,7 +129,7 @@ impl MapWriter {
             let end = self.span.start;
             let stamp = self.is_stamped.then_some(Stamp::Lasting(InstructionCount(end.0 - 1)));
             for CutTile { stored, first_line } in self.finished.recv().expect(GATHERER_LIVES) {
-                let ticket = uploader.upload_stamped(stored.into(), stamp);
+                let ticket = uploader.upload_as(stored.into(), stamp, Level::Quick);
                 self.tiles.push(TileDraft { ticket, first_line, end });
                 uploader.count_chunk_in_manifest();
                 uploader.count_in_manifest(&first_line);

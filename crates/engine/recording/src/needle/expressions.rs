@@ -15,7 +15,7 @@ const EXPRESSION_BYTES_MAX: usize = 1024;
 /// For the compiled form of an expression. Each `\w` takes 50 KB of it.
 const AUTOMATON_BYTES_MAX: usize = 16 << 20;
 /// For each thread. With much less than the automaton takes, the library uses only its slowest engine.
-const CACHE_BYTES_MAX: usize = AUTOMATON_BYTES_MAX;
+pub(super) const CACHE_BYTES_MAX: usize = AUTOMATON_BYTES_MAX;
 /// At worst each byte that is searched takes a step for each state of a user's own expression. Only one of
 /// a class's states is active at a time, so this holds for the expression with tiny classes in place of its own.
 const SKELETON_BYTES_MAX: usize = 128 << 10;
@@ -121,8 +121,8 @@ fn takes_stray_bytes(class: &str) -> bool {
 }
 
 impl Expression {
-    /// The same expression, in which `^` and `$` are the ends of any line.
-    pub(super) fn with_line_anchors(&self) -> Expression {
+    /// The same expression, with these in place of each `^` and each `$`.
+    pub(super) fn with_anchors(&self, [at_start, at_end]: [&str; 2]) -> Expression {
         let mut written = self.regex.as_str().to_owned();
         let syntax = ast::parse::Parser::new().parse(&written).expect("it has been compiled");
         let Ok(Atoms { anchors, .. }) = ast::visit(&syntax, Atoms::default());
@@ -130,7 +130,7 @@ impl Expression {
             return self.clone();
         }
         for &(Span { start, end }, is_start) in anchors.iter().rev() {
-            let anchor = if is_start { "(?m:^)" } else { "(?:(?m-R:$)|(?mR:$))" };
+            let anchor = if is_start { at_start } else { at_end };
             written.replace_range(start.offset..end.offset, anchor);
         }
         Expression { regex: compile_derived(&written, self.ignores_case), ..*self }
@@ -141,17 +141,35 @@ impl Expression {
         self.matches_with_values(bytes, 0).map(|(_, value)| value)
     }
 
-    /// Each match that begins at `from` or later, and its value.
+    /// Each match that begins at `from` or later, and its value. They do not overlap.
     pub fn matches_with_values<'a>(
         &'a self,
         bytes: &'a [u8],
+        from: usize,
+    ) -> impl Iterator<Item = (Range<usize>, Range<usize>)> + 'a {
+        self.matches_resuming(bytes, from, |found| found.end)
+    }
+
+    /// The same, with a match for each place at which one begins.
+    pub fn overlapping_matches<'a>(
+        &'a self,
+        bytes: &'a [u8],
+        from: usize,
+    ) -> impl Iterator<Item = (Range<usize>, Range<usize>)> + 'a {
+        self.matches_resuming(bytes, from, |found| found.start)
+    }
+
+    fn matches_resuming<'a>(
+        &'a self,
+        bytes: &'a [u8],
         mut from: usize,
+        resume: fn(&Range<usize>) -> usize,
     ) -> impl Iterator<Item = (Range<usize>, Range<usize>)> + 'a {
         let (shown, mut groups) = (self.shown(bytes), self.regex.capture_locations());
         std::iter::from_fn(move || {
             let start = (from <= shown.len()).then_some(from)?;
             let whole = self.regex.captures_read_at(&mut groups, &shown, start)?.range();
-            from = whole.end.max(whole.start + 1);
+            from = resume(&whole).max(whole.start + 1);
             let group = (1..groups.len()).find_map(|place| groups.get(place));
             Some((whole.clone(), group.map_or(whole, |(start, end)| start..end)))
         })
@@ -175,7 +193,7 @@ impl Expression {
         self.regex.is_match(&self.shown(bytes))
     }
 
-    fn shown<'a>(&self, bytes: &'a [u8]) -> Cow<'a, [u8]> {
+    pub(super) fn shown<'a>(&self, bytes: &'a [u8]) -> Cow<'a, [u8]> {
         if self.is_about_bytes || str::from_utf8(bytes).is_ok() {
             return bytes.into();
         }

@@ -4,31 +4,48 @@
 //! The library cannot say where that end begins. So a second expression is derived, which matches every
 //! beginning of a match. It also matches some other texts, which only makes the reader keep more.
 
+use std::sync::OnceLock;
+
 use regex::bytes::Regex;
+use regex_automata::{Input, hybrid::dfa::DFA, util::syntax};
 use regex_syntax::hir::{Class, Hir, HirKind, Literal, Look, Repetition};
 
-use super::expressions::{Expression, compile_derived};
+use super::expressions::{CACHE_BYTES_MAX, Expression, compile_derived};
 
 #[derive(Clone, Debug)]
 pub struct StreamExpression {
-    /// A stream does not show where its messages begin, so here `^` and `$` are the ends of any line.
     pub expression: Expression,
     /// Whether the expression as it was written has a `$` that does not mean the end of a line.
     pub names_the_end: bool,
+    /// If it names the start or the end of a message, this matches wherever one could begin and end.
+    pub unanchored: Option<Expression>,
     unfinished_match: Regex,
+    /// Only long unfinished matches need it.
+    automaton: OnceLock<Option<DFA>>,
 }
 
 impl StreamExpression {
+    /// For a stream that does not show where its messages begin. There `^` and `$` are the ends of any line.
     pub fn new(written: &Expression) -> StreamExpression {
-        let mut parser = regex_syntax::ParserBuilder::new();
-        parser.utf8(false).case_insensitive(written.ignores_case);
-        let syntax = parser.build().parse(written.regex.as_str()).expect("it has been compiled");
+        let (syntax, lines) = (parse(written), ["(?m:^)", "(?:(?m-R:$)|(?mR:$))"]);
+        let looks = syntax.properties().look_set();
+        StreamExpression {
+            expression: written.with_anchors(lines),
+            unanchored: looks.contains_anchor_haystack().then(|| written.with_anchors(["(?:)"; 2])),
+            ..StreamExpression::of_one_message(written)
+        }
+    }
+
+    pub fn of_one_message(written: &Expression) -> StreamExpression {
+        let syntax = parse(written);
         // A `\b` or a `$` looks at the next character, which may be incomplete.
         let unfinished = format!(r"(?s-u){}[\r\x80-\xff]{{0,3}}\z", beginnings(&syntax));
         StreamExpression {
-            expression: written.with_line_anchors(),
+            expression: written.clone(),
             names_the_end: syntax.properties().look_set().contains(Look::End),
+            unanchored: None,
             unfinished_match: compile_derived(&unfinished, false),
+            automaton: OnceLock::new(),
         }
     }
 
@@ -36,6 +53,46 @@ impl StreamExpression {
     pub fn settled_until(&self, text: &[u8], from: usize) -> usize {
         self.unfinished_match.find(&text[from..]).map_or(text.len(), |it| from + it.start())
     }
+
+    /// Like `settled_until`, but slower. It also sees that a match with a `.*?` is over, though a longer text would fit too.
+    pub fn ended_until(&self, text: &[u8], mut from: usize) -> usize {
+        let Some(automaton) = self.automaton.get_or_init(|| self.build_automaton()) else {
+            return from;
+        };
+        // The last character may be incomplete.
+        let shown = &self.expression.shown(text)[..text.len().saturating_sub(3).max(from)];
+        let mut cache = automaton.create_cache();
+        for (found, _) in self.expression.matches_with_values(text, from) {
+            let input = Input::new(shown).span(from.min(shown.len())..shown.len());
+            let mut state = automaton.start_state_forward(&mut cache, &input).ok();
+            let has_ended = shown[input.start()..].iter().any(|&byte| {
+                let going = state.filter(|it| !it.is_quit());
+                state = going.and_then(|it| automaton.next_state(&mut cache, it, byte).ok());
+                state.is_some_and(|it| it.is_dead())
+            });
+            if !has_ended {
+                break;
+            }
+            from = found.end.max(found.start + 1);
+        }
+        from
+    }
+
+    fn build_automaton(&self) -> Option<DFA> {
+        let syntax = syntax::Config::new().utf8(false);
+        DFA::builder()
+            .configure(DFA::config().cache_capacity(CACHE_BYTES_MAX).unicode_word_boundary(true))
+            .syntax(syntax.case_insensitive(self.expression.ignores_case))
+            .thompson(regex_automata::nfa::thompson::Config::new().utf8(false))
+            .build(self.expression.regex.as_str())
+            .ok()
+    }
+}
+
+fn parse(written: &Expression) -> Hir {
+    let mut parser = regex_syntax::ParserBuilder::new();
+    parser.utf8(false).case_insensitive(written.ignores_case);
+    parser.build().parse(written.regex.as_str()).expect("it has been compiled")
 }
 
 /// An expression over bytes that matches at least every beginning of a match, from none of it to all of it.

@@ -10,6 +10,8 @@ use crate::{Traffic, TrafficError};
 pub(super) struct Calls<'a> {
     pub(super) traffic: &'a mut dyn Traffic,
     pub(super) now: Time,
+    /// See [`Traffic::as_world`].
+    is_world: bool,
     random: SplitMix64,
     /// Holds a clock reading or random bytes.
     buffer: Vec<u8>,
@@ -20,7 +22,13 @@ struct SplitMix64(u64);
 
 impl<'a> Calls<'a> {
     pub(super) fn new(traffic: &'a mut dyn Traffic) -> Calls<'a> {
-        Calls { traffic, now: Time(0), random: SplitMix64::default(), buffer: Vec::new() }
+        Calls {
+            is_world: traffic.as_world().is_some(),
+            traffic,
+            now: Time(0),
+            random: SplitMix64::default(),
+            buffer: Vec::new(),
+        }
     }
 }
 
@@ -34,6 +42,12 @@ impl World for Calls<'_> {
         call: InputCall,
         capacity: u32,
     ) -> Result<Received<'_>, TrafficError> {
+        if self.is_world {
+            let received =
+                self.traffic.as_world().expect("it was one").input(cpu, call, capacity)?;
+            self.now = self.now.max(received.time);
+            return Ok(received);
+        }
         self.buffer.clear();
         let (bytes, channel) = match call {
             InputCall::Recv => match self.traffic.receive(cpu, capacity)? {
@@ -62,7 +76,11 @@ impl World for Calls<'_> {
     }
 
     #[inline]
-    fn output(&mut self, _: &Cpu, channel: Channel, bytes: &[u8]) -> Result<Time, TrafficError> {
+    fn output(&mut self, cpu: &Cpu, channel: Channel, bytes: &[u8]) -> Result<Time, TrafficError> {
+        if self.is_world {
+            self.now = self.traffic.as_world().expect("it was one").output(cpu, channel, bytes)?;
+            return Ok(self.now);
+        }
         self.now = self.traffic.real_time().unwrap_or(self.now);
         self.traffic.send(channel, bytes);
         Ok(self.now)

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{
     Error, MANIFEST_NAME, Manifest, Notice, Part, PartKind, Start,
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, Encoding},
     index::{Block, Summary},
     manifest::{Contents, Log},
     maps::MapsDraft,
@@ -169,6 +169,7 @@ impl Draft {
             maps: self.maps.wait()?,
             clock_lead: self.clock_lead,
             start: self.start,
+            encoding: Encoding::Words,
         };
         let manifest = Manifest::from_stored(contents.encode().into())?;
         let stored = manifest.stored().clone();

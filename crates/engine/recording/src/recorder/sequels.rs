@@ -68,6 +68,7 @@ impl Recorder<'_> {
         }
         let (mut closings, mut first_stop) = (Vec::new(), Ok(()));
         let last = loop {
+            self.world.watches_clock = sequels.is_some();
             let stop = match self.run(progress) {
                 Ok(End::Fault(Fault::CutShort)) => None,
                 Ok(end) => break self.finish(end),
@@ -96,6 +97,8 @@ impl Recorder<'_> {
                 outcome
             })?);
             let (store, saving) = sequels.as_mut().expect("only they bring reviews").begin();
+            // The clock may have gone back while nothing was recorded.
+            self.world.calls.traffic.set_clock_back();
             self.begin_sequel(store, saving)?;
         };
         let closed = closings.into_iter().map(|it| it.join().expect("it does not panic"));
@@ -128,6 +131,7 @@ impl Recorder<'_> {
     /// False if the guest ends first.
     fn run_unrecorded_until(&mut self, can_begin: &mut dyn FnMut() -> bool) -> bool {
         (self.world.next_checkpoint, self.world.next_interim_save) = (None, None);
+        self.world.watches_clock = false;
         self.world.patience = Some(Timer { after: InstructionCount(0), limit: Duration::MAX });
         let (native, mut slice_end) = (Native::of(self.machine.program()), 0);
         loop {

@@ -470,6 +470,50 @@ impl Traffic for TwoHalves {
     }
 }
 
+/// Busy traffic whose clock is set back half way.
+struct SteppedClock {
+    clients: Busy,
+    is_set_back: bool,
+}
+
+impl Traffic for SteppedClock {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        let time = self.real_time().unwrap();
+        Ok(self.clients.receive(cpu, capacity)?.map(|message| Received { time, ..message }))
+    }
+
+    fn send(&mut self, channel: Channel, bytes: &[u8]) {
+        self.clients.send(channel, bytes);
+    }
+
+    fn real_time(&mut self) -> Option<Time> {
+        Some(Time(if self.is_set_back { 1 } else { 9 }))
+    }
+
+    fn needs_clock_set_back(&mut self) -> bool {
+        self.clients.replies >= TwoHalves::HALF && !self.is_set_back
+    }
+
+    fn set_clock_back(&mut self) -> bool {
+        let is_needed = self.needs_clock_set_back();
+        self.is_set_back |= is_needed;
+        is_needed
+    }
+}
+
+#[test]
+fn no_event_comes_between_a_step_back_and_the_new_recording() {
+    let messages = Messages::new(vec![ping(); 2 * TwoHalves::HALF]);
+    let traffic = &mut SteppedClock { clients: Busy { messages, replies: 0 }, is_set_back: false };
+    let (first, later) = (Arc::new(InMemory::new()), &mut LaterStores::default());
+    let (options, go_on) = (Options::default(), &mut |_| ControlFlow::Continue(()));
+    let saving = Saving::continuous(Box::new(|_| {}));
+    let second =
+        record_service(first, &echo_elf(8), traffic, &options, go_on, saving, later).unwrap();
+    assert_eq!([second.start().inputs, second.start().outputs], [TwoHalves::HALF as u64; 2]);
+    assert_eq!(second.manifest().times(), Some((Time(1), Time(1))));
+}
+
 #[test]
 fn a_service_is_recorded_again_whichever_write_has_failed() {
     for fault_at in 0..12 {

@@ -2,12 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use contrail_machine::{Channel, Cpu, Event, InputCall, InstructionCount, Received, Time, World};
+use contrail_machine::{
+    Channel, Cpu, Event, Fault, InputCall, InstructionCount, Received, Time, World,
+};
 
 use super::{calls::Calls, draft::LogDraft};
 use crate::{
-    Error, Side, Start, Traffic, index::IndexWriter, stream::StreamWriter, tail::OpenChunks,
-    uploader::Uploader,
+    Error, Side, Start, Traffic, TrafficError, index::IndexWriter, stream::StreamWriter,
+    tail::OpenChunks, uploader::Uploader,
 };
 
 /// A guest that sends much runs few instructions, so its traffic is also asked this often whether
@@ -21,6 +23,8 @@ pub(super) enum Interruption {
     Stopped(Error),
     /// The guest has had its time to exit.
     OutOfPatience,
+    /// See [`TrafficError::Over`].
+    Over(Fault),
 }
 
 /// What the recorder does between two instructions.
@@ -50,6 +54,8 @@ pub(super) struct LiveWorld<'a> {
     pub(super) next_checkpoint: Option<Timer<Instant>>,
     pub(super) next_interim_save: Option<Timer<Instant>>,
     pub(super) next_review: Option<Timer<Instant>>,
+    /// Whether a recording is being made that another can follow, if the clock must go back.
+    pub(super) watches_clock: bool,
     /// A length is due once the guest's waits in `recv` add up to this.
     pub(super) patience: Option<Timer<Duration>>,
     /// A length is also due once this much has been stored.
@@ -90,6 +96,7 @@ impl<'a> LiveWorld<'a> {
             next_checkpoint: None,
             next_interim_save: None,
             next_review: None,
+            watches_clock: false,
             patience: None,
             next_length_bytes: u64::MAX,
             max_listed_bytes,
@@ -104,6 +111,13 @@ impl<'a> LiveWorld<'a> {
         match self.uploader.listed_bytes() > self.max_listed_bytes {
             true => Err(self.uploader.writer().end_early(Error::Full)),
             false => self.uploader.check(),
+        }
+    }
+
+    fn check_clock(&mut self) -> Result<(), Interruption> {
+        match self.watches_clock && self.calls.traffic.needs_clock_set_back() {
+            true => Err(Interruption::Due(Chore::Review)),
+            false => Ok(()),
         }
     }
 
@@ -183,8 +197,8 @@ impl World for LiveWorld<'_> {
         if is_recv && let Some(chore) = self.await_traffic(cpu) {
             return Err(Interruption::Due(chore));
         }
-        let Received { bytes, channel, time } =
-            self.calls.input(cpu, call, capacity).map_err(Error::from)?;
+        self.check_clock()?;
+        let Received { bytes, channel, time } = self.calls.input(cpu, call, capacity)?;
         self.has_just_received = is_recv;
         // A `recv` that finds the traffic ended is no event.
         if !(is_recv && bytes.is_empty()) {
@@ -203,8 +217,9 @@ impl World for LiveWorld<'_> {
         if let Some(interruption) = self.await_room(cpu, channel) {
             return Err(interruption);
         }
+        self.check_clock()?;
         self.has_just_received = false;
-        let time = self.calls.output(cpu, channel, bytes).map_err(Error::from)?;
+        let time = self.calls.output(cpu, channel, bytes)?;
         let event = Event {
             number: cpu.next_output,
             position: cpu.output_position,
@@ -222,6 +237,15 @@ impl World for LiveWorld<'_> {
 impl From<Error> for Interruption {
     fn from(error: Error) -> Interruption {
         Interruption::Stopped(error)
+    }
+}
+
+impl From<TrafficError> for Interruption {
+    fn from(error: TrafficError) -> Interruption {
+        match error {
+            TrafficError::Over(fault) => Interruption::Over(fault),
+            flaw => Interruption::Stopped(flaw.into()),
+        }
     }
 }
 

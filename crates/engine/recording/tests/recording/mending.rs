@@ -1,7 +1,7 @@
 //! Lost chunks are made again, or the run is cut before them.
 
 use contrail_recording::{ChunkHash, MANIFEST_NAME, Messages, record_continuously};
-use contrail_testkit::glutton_elf;
+use contrail_testkit::echo_elf;
 use futures::executor::block_on;
 use object_store::{ObjectStoreExt, memory::InMemory};
 
@@ -24,9 +24,11 @@ fn samples() -> impl Iterator<Item = Recording> {
 
 #[test]
 fn a_replay_gives_back_every_chunk_of_checkpoints_and_of_outputs() {
-    let (store, options) = (Arc::new(InMemory::new()), Options::checkpoint_every(200_000));
-    // Its later keys take two chunks each.
-    let large = record_to(store, &glutton_elf(600), &mut Messages::new([]), &options).unwrap();
+    let (store, options) = (Arc::new(InMemory::new()), Options::checkpoint_every(14));
+    // Its keys take three chunks each, and a delta two.
+    let sizes = (0..).zip([17 << 20, 9 << 20, 100, 17 << 20]);
+    let messages = &mut Messages::new(sizes.map(|(seed, len)| message(seed, 0, noise(seed, len))));
+    let large = record_to(store, &echo_elf(17 << 20), messages, &options).unwrap();
     for run in samples().chain([large]) {
         let remake = |hash| run.remake_chunk(hash).unwrap().filter(|it| ChunkHash::of(it) == hash);
         let remade = run.manifest().chunks().into_iter().filter_map(|chunk| remake(chunk.hash));

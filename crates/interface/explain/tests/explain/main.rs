@@ -84,12 +84,20 @@ impl Bench {
     }
 
     /// Leaves only the graph, so that a trail which does without it shows in what is logged.
-    fn link(&self, policy: Policy) {
+    /// The ends of the epochs of its summaries, in order.
+    fn epoch_ends(&self) -> Vec<u64> {
+        let epochs = self.recording.facts().instructions.0.div_ceil(self.stride);
+        (1..=epochs).map(|count| count * self.stride).collect()
+    }
+
+    /// Returns the ends of the graph's epochs.
+    fn link(&self, policy: Policy) -> Vec<u64> {
         self.runtime.block_on(async {
             let link = self.engine.admit_link(QueryId(rand::random()), self.recording.id(), policy);
             assert_eq!(link.await.unwrap().next().await, Ok(None));
         });
         self.engine.forget_cached();
+        self.epoch_ends()
     }
 
     fn explain(&self, source: u64, sink: u64, policy: Policy) -> Result<Explanation, Error> {
@@ -113,21 +121,34 @@ fn call(run: &[Executed], events: &[Event], position: u64) -> (u64, Byte) {
 }
 
 fn validate(
-    Explanation { steps, instructions_traced, .. }: &Explanation,
+    Explanation { note, steps, cuts, instructions_traced, .. }: &Explanation,
     (run, history): (&[Executed], &History),
     [source, sink]: [u64; 2],
-    stride: u64,
+    epoch_ends: &[u64],
 ) {
     let [input, .., output] = &steps[..] else { panic!("{steps:?}") };
     assert_eq!((input.kind, output.kind), (StepKind::Input, StepKind::Output));
     assert_eq!((input.instruction.0, byte(&input.to)), call(run, &history.inputs, source));
     assert_eq!((output.instruction.0, byte(&output.from)), call(run, &history.outputs, sink));
 
+    assert!(cuts.is_empty() || note.policy == Policy::Index);
+    for cut in cuts {
+        let Executed { pc, unfollowed_address, .. } = run[cut.instruction.0 as usize];
+        assert_eq!((cut.pc, Some(cut.address)), (pc, unfollowed_address));
+    }
+    let is_cut = |step: &&contrail_api::Step| {
+        step.kind == StepKind::Address
+            && run[step.instruction.0 as usize].unfollowed_address.is_some()
+    };
+    for step in steps.iter().filter(is_cut) {
+        assert!(cuts.len() == 8 || cuts.iter().any(|cut| cut.pc == step.pc), "{step:?}");
+    }
+
     let span = |step: &contrail_api::Step| {
         let last = step.repeats.as_ref().map_or(step.instruction, |loop_| loop_.last_instruction);
         step.instruction.0 as usize..last.0 as usize + 1
     };
-    let epoch = |instruction: usize| instruction as u64 / stride;
+    let epoch = |instruction: usize| epoch_ends.partition_point(|&end| end <= instruction as u64);
     let mut epochs = std::collections::BTreeSet::new();
     for step in steps {
         epochs.extend(span(step).map(epoch));
@@ -168,25 +189,32 @@ fn validate(
         (span(step).end..span(next).start).filter(writes).map(epoch)
     };
     epochs.extend(steps.array_windows().flat_map(wrote_nearby));
-    assert!(instructions_traced.0 <= epochs.len() as u64 * stride);
+    let length = |at: usize| epoch_ends[at] - epoch_ends[..at].last().unwrap_or(&0);
+    assert!(instructions_traced.0 <= epochs.into_iter().map(length).sum());
 }
 
 fn check(seed: u64, instructions: u64, stride: u64, policy: Policy, moves_max: usize) {
-    let guest = Guest::random(seed, instructions);
+    let guest = Guest::random(seed, instructions).with_random_look_ups(seed);
     check_with(&Bench::new(&guest, stride, moves_max), &guest, seed, policy, Bench::link);
 }
 
 /// Half of the flows are explained before `link` is called, and half after.
-fn check_with(bench: &Bench, guest: &Guest, seed: u64, policy: Policy, link: fn(&Bench, Policy)) {
+fn check_with(
+    bench: &Bench,
+    guest: &Guest,
+    seed: u64,
+    policy: Policy,
+    link: fn(&Bench, Policy) -> Vec<u64>,
+) {
     let (history, random) = (guest.history(), &mut StdRng::seed_from_u64(seed));
-    let (run, stride) = (witness::run(guest, policy), bench.stride);
+    let (run, mut epoch_ends) = (witness::run(guest, policy), bench.epoch_ends());
     let rows =
         contrail_oracle::rows(&Query { policy, ..Query::default() }, |pass| _ = guest.run(pass));
     let mut logged_by_linking = None;
     for pair in 0..PAIRS_PER_GUEST {
         let Some(row) = rows.choose(random) else { return };
         if pair == PAIRS_PER_GUEST / 2 {
-            link(bench, policy);
+            epoch_ends = link(bench, policy);
             logged_by_linking = Some(bench.engine.statistics().instructions_logged);
         }
         let source = match (pair % 3, row.sources.choose(random).unwrap()) {
@@ -197,7 +225,7 @@ fn check_with(bench: &Bench, guest: &Guest, seed: u64, policy: Policy, link: fn(
         let explanation = bench.explain(source, row.sink, policy).unwrap();
         assert_eq!(explanation.flows, row.sources.iter().any(|run| run.contains(source)));
         match explanation.flows {
-            true => validate(&explanation, (&run, &history), [source, row.sink], stride),
+            true => validate(&explanation, (&run, &history), [source, row.sink], &epoch_ends),
             false => assert_eq!(explanation.steps, []),
         }
         let logged = bench.engine.statistics().instructions_logged;
@@ -271,7 +299,7 @@ fn a_flow_that_only_table_finds_goes_through_a_look_up() {
         for row in table.iter().filter(is_new).take(3) {
             let ends = [row.sources[0].first, row.sink];
             let explanation = bench.explain(ends[0], ends[1], Policy::Table).unwrap();
-            validate(&explanation, (&run, &guest.history()), ends, 500);
+            validate(&explanation, (&run, &guest.history()), ends, &bench.epoch_ends());
             let kinds = [StepKind::Address, StepKind::Loop];
             assert!(explanation.steps.iter().any(|step| kinds.contains(&step.kind)));
             checked += 1;

@@ -21,6 +21,8 @@ pub(crate) struct Executed {
     values: Vec<u8>,
     /// The value of `a0` before it, which for a call is the buffer.
     pub(crate) buffer: u32,
+    /// What it would access, unless it is a look-up.
+    pub(crate) unfollowed_address: Option<u32>,
 }
 
 pub(crate) fn run(guest: &Guest, policy: Policy) -> Vec<Executed> {
@@ -32,6 +34,7 @@ pub(crate) fn run(guest: &Guest, policy: Policy) -> Vec<Executed> {
         let instruction = decode(u32::from_le_bytes(word));
         let Ok(_) = machine.run(InstructionCount(count), &mut world, &mut ());
         let (buffer, call) = (before.registers[10], before.registers[17]);
+        let mut unfollowed_address = None;
         let writes: Vec<_> = if instruction.op == Op::Ecall {
             let received = (machine.cpu.input_position.0 - before.input_position.0) as u32;
             let results = lanes(10).into_iter().chain(lanes(11).into_iter().filter(|_| call == 1));
@@ -41,16 +44,24 @@ pub(crate) fn run(guest: &Guest, policy: Policy) -> Vec<Executed> {
             let base = before.registers[instruction.rs1.index()];
             let address = base.wrapping_add(instruction.immediate);
             // A store that completes is never to a read-only page.
-            let is_look_up =
-                policy == Policy::Table && !machine.memory.is_writable(Address(address), 1);
-            writes(&instruction, address, if is_look_up { Policy::Index } else { policy })
+            let is_declared =
+                |at| instruction.op.load_width() > 0 && machine.program().look_ups().contains(at);
+            let is_look_up = !machine.memory.is_writable(Address(address), 1)
+                || is_declared(before.pc)
+                || is_declared(Address(address));
+            unfollowed_address = Some(address).filter(|_| !is_look_up);
+            writes(
+                &instruction,
+                address,
+                if is_look_up && policy == Policy::Table { Policy::Index } else { policy },
+            )
         };
         let value = |byte| match byte {
             Byte::Lane(register, lane) => (machine.cpu.registers[register] >> (8 * lane)) as u8,
             Byte::Memory(address) => machine.memory.read(Address(address), 1).unwrap()[0],
         };
         let values = writes.iter().map(|write| value(write.0)).collect();
-        run.push(Executed { pc: before.pc.0, writes, values, buffer });
+        run.push(Executed { pc: before.pc.0, writes, values, buffer, unfollowed_address });
     }
     run
 }

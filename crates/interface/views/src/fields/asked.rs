@@ -16,6 +16,8 @@ pub(super) struct Asked {
     blocks: Vec<Block>,
     /// Of the events that are decided, and within.
     pub(super) tallies: HashMap<Alternatives, Tally>,
+    /// If they are wanted: for each decided event, where each of its parts begins, and that part's values.
+    pub(super) parts: Option<HashMap<EventNumber, Vec<(u64, Alternatives)>>>,
 }
 
 /// 64 events with successive numbers.
@@ -29,6 +31,17 @@ struct Block {
 impl Asked {
     pub(super) fn new(within: Option<String>) -> Asked {
         Asked { within, ..Asked::default() }
+    }
+
+    pub(super) fn keeping_parts() -> Asked {
+        Asked { parts: Some(HashMap::new()), ..Asked::default() }
+    }
+
+    /// For an event that has been decided.
+    pub(super) fn set_parts(&mut self, number: EventNumber, own: &[(u64, Alternatives)]) {
+        if let Some(parts) = &mut self.parts {
+            parts.insert(number, own.to_vec());
+        }
     }
 
     /// The numbers must ascend.
@@ -65,6 +78,7 @@ impl Asked {
     ) {
         let (block, bit) = self.find(number).expect("only asked events are given values");
         self.blocks[block].undecided &= !bit;
+        self.set_parts(number, &[(0, alternatives)]);
         if self.within.as_ref().is_none_or(|wanted| values.is_within(alternatives, wanted)) {
             self.blocks[block].within |= bit;
             self.tallies.entry(alternatives).or_default().add(Tally::of(number));

@@ -6,16 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use contrail_machine::{Channel, Event, EventNumber, Position};
-use contrail_recording::{Error, Expression, Side};
+use contrail_recording::{Error, Expression, Side, StreamExpression};
 
+use super::scanner::Scanner;
 use super::values::{ENTRY_BYTES, Value, Values};
 use super::{Asked, Question, http::Http, lines::Lines};
 use crate::Marked;
 
 /// An event is read, and a message is searched, in pieces of about this size.
 const WINDOW_BYTES: usize = 1 << 20;
-/// A match of up to this length is found though it lies between two such pieces.
-const MATCH_BYTES_MAX: usize = 2 << 10;
 
 /// How the bytes of a protocol that answers in order divide into messages.
 #[derive(Clone, Debug)]
@@ -77,12 +76,13 @@ struct Conversation<'a> {
 
 /// Takes a protocol's tokens, and finds the values of the exchanges that hold marked bytes.
 struct Messages<'a> {
-    expression: &'a Expression,
+    pattern: &'a StreamExpression,
     directions: [Direction; 2],
     /// By number, those that have a value and are unfinished, and those that hold marked bytes.
     exchanges: BTreeMap<u64, Exchange>,
-    /// The exchanges in which each event has marked bytes. `None` is for bytes before the first message.
-    marked: Vec<(EventNumber, Option<u64>)>,
+    /// The exchanges in which each event has marked bytes, and the offset in the event of the first
+    /// such byte. `None` is for bytes before the first message.
+    marked: Vec<(EventNumber, Option<u64>, u64)>,
 }
 
 #[derive(Default)]
@@ -90,12 +90,12 @@ struct Direction {
     received_bytes: u64,
     framed_bytes: u64,
     messages: u64,
-    /// The marked bytes that no token has covered yet, by their offsets in this direction.
-    marked: VecDeque<(std::ops::Range<u64>, EventNumber)>,
+    /// The marked bytes that no token has covered yet, by their offsets in this direction. Each
+    /// run has its event, and the offset at which that begins.
+    marked: VecDeque<(std::ops::Range<u64>, EventNumber, u64)>,
     part: Part,
-    text: Vec<u8>,
-    /// The values that end within so many bytes of `text` have been taken.
-    searched_bytes: usize,
+    /// Of that part.
+    scanner: Scanner,
 }
 
 #[derive(Default)]
@@ -115,6 +115,7 @@ pub(super) fn assign(
     values: &mut Values,
 ) -> Result<(), Error> {
     let &Question { recording, expression, ref channels, .. } = question;
+    let pattern = StreamExpression::of_one_message(expression);
     let mut conversations = HashMap::<Channel, Conversation>::new();
     let [mut inputs, mut outputs] =
         [Side::Inputs, Side::Outputs].map(|it| recording.event_bytes(it));
@@ -126,7 +127,7 @@ pub(super) fn assign(
         values.release(conversations.get(&event.channel).map_or(0, Conversation::held_bytes));
         let conversation = conversations
             .entry(event.channel)
-            .or_insert_with(|| Conversation::new(framing, expression));
+            .or_insert_with(|| Conversation::new(framing, &pattern));
         let is_asked = side == question.side && asked.is_undecided(event.number);
         if is_asked && !conversation.has_failed {
             conversation.messages.mark(role, &marks(event));
@@ -149,7 +150,7 @@ pub(super) fn assign(
 }
 
 impl<'a> Conversation<'a> {
-    fn new(framing: &'a Framing, expression: &'a Expression) -> Conversation<'a> {
+    fn new(framing: &'a Framing, pattern: &'a StreamExpression) -> Conversation<'a> {
         let protocol: Box<dyn Protocol> = match framing {
             Framing::Http => Box::new(Http::default()),
             Framing::Lines => Box::new(Lines::new(None)),
@@ -158,7 +159,7 @@ impl<'a> Conversation<'a> {
             }
         };
         let (directions, exchanges, marked) = Default::default();
-        let messages = Messages { expression, directions, exchanges, marked };
+        let messages = Messages { pattern, directions, exchanges, marked };
         Conversation { protocol, has_failed: false, messages }
     }
 
@@ -177,14 +178,16 @@ impl<'a> Conversation<'a> {
             certain
         })?;
         let Messages { directions, exchanges, mut marked, .. } = self.messages;
-        marked.extend(directions.iter().flat_map(|it| &it.marked).map(|&(_, event)| (event, None)));
+        marked.extend(directions.iter().flat_map(|it| &it.marked).map(|it| (it.1, None, 0)));
         for of_event in marked.chunk_by(|one, other| one.0 == other.0) {
-            if of_event.iter().all(|(_, exchange)| exchange.is_some_and(|it| it < certain)) {
-                let mut distinct = BTreeSet::new();
-                for exchange in of_event.iter().filter_map(|it| it.1) {
-                    distinct.insert(values.set(exchanges[&exchange].values.clone())?);
+            if of_event.iter().all(|(_, exchange, _)| exchange.is_some_and(|it| it < certain)) {
+                let mut parts = Vec::new();
+                for (exchange, offset) in of_event.iter().filter_map(|it| Some((it.1?, it.2))) {
+                    parts.push((offset, values.set(exchanges[&exchange].values.clone())?));
                 }
+                let distinct = BTreeSet::from_iter(parts.iter().map(|&(_, own)| own));
                 distinct.into_iter().for_each(|it| asked.decide(of_event[0].0, it, values));
+                asked.set_parts(of_event[0].0, &parts);
             }
         }
         Ok(())
@@ -194,7 +197,7 @@ impl<'a> Conversation<'a> {
         let Messages { directions, exchanges, marked, .. } = &self.messages;
         size_of::<Conversation>()
             + self.protocol.held_bytes()
-            + directions.iter().map(|it| it.text.len()).sum::<usize>()
+            + directions.iter().map(|it| it.scanner.text.len()).sum::<usize>()
             + exchanges.len() * ENTRY_BYTES
             + size_of_val(&marked[..])
     }
@@ -204,9 +207,8 @@ impl Messages<'_> {
     /// Comes before the event's bytes.
     fn mark(&mut self, role: Role, Marked { event, offsets }: &Marked) {
         let Direction { received_bytes: start, marked, .. } = &mut self.directions[role as usize];
-        marked.extend(
-            offsets.iter().map(|run| (*start + run.first..*start + run.last + 1, event.number)),
-        );
+        let runs = offsets.iter().map(|run| *start + run.first..*start + run.last + 1);
+        marked.extend(runs.map(|run| (run, event.number, *start)));
     }
 
     /// Takes all tokens that `step` emits.
@@ -237,8 +239,8 @@ impl Messages<'_> {
                 self.cover(role, text.len());
                 let direction = &mut self.directions[role as usize];
                 direction.part = part;
-                direction.text.extend(text);
-                if direction.text.len() > WINDOW_BYTES {
+                direction.scanner.text.extend(text);
+                if direction.scanner.text.len() > WINDOW_BYTES {
                     self.search(role, false, values)?;
                 }
             }
@@ -253,43 +255,40 @@ impl Messages<'_> {
         let Direction { framed_bytes, messages, marked, .. } = &mut self.directions[role as usize];
         *framed_bytes += len as u64;
         let exchange = messages.checked_sub(1);
-        while let Some((run, event)) =
-            marked.front_mut().filter(|(run, _)| run.start < *framed_bytes)
+        while let Some((run, event, start)) =
+            marked.front_mut().filter(|(run, ..)| run.start < *framed_bytes)
         {
-            if self.marked.last() != Some(&(*event, exchange)) {
-                self.marked.push((*event, exchange));
+            if self.marked.last().is_none_or(|last| (last.0, last.1) != (*event, exchange)) {
+                self.marked.push((*event, exchange, run.start - *start));
                 exchange.inspect(|&it| self.exchanges.entry(it).or_default().is_marked = true);
             }
             run.start = *framed_bytes;
-            marked.pop_front_if(|(run, _)| run.is_empty());
+            marked.pop_front_if(|(run, ..)| run.is_empty());
         }
     }
 
     /// Takes the values out of the text so far. Unless that `is_whole`, its end is kept for the next search.
     fn search(&mut self, role: Role, is_whole: bool, values: &mut Values) -> Result<(), Error> {
         let direction = &mut self.directions[role as usize];
-        let (text, place) = (std::mem::take(&mut direction.text), (role, direction.part));
-        let mut ends = std::mem::take(&mut direction.searched_bytes)..=text.len();
-        if !is_whole {
-            ends = *ends.start()..=text.len() - MATCH_BYTES_MAX;
-            direction.text = text[text.len() - 2 * MATCH_BYTES_MAX..].to_vec();
-            direction.searched_bytes = MATCH_BYTES_MAX;
-        }
-        let Some(number) = direction.messages.checked_sub(1).filter(|_| !text.is_empty()) else {
-            return Ok(());
-        };
-        for value in self.expression.values_in(&text).filter(|it| ends.contains(&it.end)) {
+        let Direction { scanner, part, messages, .. } = direction;
+        let (number, place) = (messages.checked_sub(1), (role, *part));
+        let report = &mut |_, value: Option<&[u8]>| {
+            let Some(number) = number else { return Ok(()) };
             let exchange = self.exchanges.entry(number).or_default();
             match exchange.place {
-                Some(known) if known < place => break,
+                Some(known) if known < place => return Ok(()),
                 Some(known) if known == place => {}
                 _ => (exchange.place, exchange.values) = (Some(place), Vec::new()),
             }
-            let value = values.value(&text[value])?;
+            let value = values.value(value)?;
             if let Err(place) = exchange.values.binary_search(&value) {
                 exchange.values.insert(place, value);
             }
+            Ok(())
+        };
+        match is_whole {
+            true => std::mem::take(scanner).finish(self.pattern, report),
+            false => scanner.search(self.pattern, report),
         }
-        Ok(())
     }
 }

@@ -9,12 +9,7 @@ use std::ops::Range;
 use contrail_machine::InstructionCount;
 use contrail_recording::{Error, StreamExpression};
 
-/// A match of up to this length is found however many events split it.
-const MATCH_BYTES_MAX: usize = 64 << 10;
-/// An unfinished match that is longer than this is tried again only once its text has doubled.
-const RETRIED_BYTES_MAX: usize = 256;
-/// A `\b` looks at the character before a match.
-const CHARACTER_BYTES_MAX: usize = 4;
+use super::scanner::Scanner;
 
 /// What the events of a channel are known to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,8 +20,17 @@ pub(super) enum Division {
     Lines,
     /// Either pieces of lines, or whole messages. A bare guest's recording does not say which.
     LinesOrMessages,
-    /// Whole messages, though a match that no single event has is still found.
+    /// Either whole messages, or pieces of them. The channel has no lines.
+    MessagesOrPieces,
+    /// Whole messages.
     Messages,
+}
+
+impl Division {
+    /// Whether an event stands for a line.
+    pub(super) fn is_by_events(self) -> bool {
+        matches!(self, Division::MessagesOrPieces | Division::Messages)
+    }
 }
 
 /// Where a byte lies.
@@ -40,30 +44,24 @@ pub(super) struct Place {
     pub(super) turn: InstructionCount,
 }
 
-/// Takes the places of a match's first and last byte, and its value.
-pub(super) type Found<'a> = &'a mut dyn FnMut([Place; 2], &[u8]) -> Result<(), Error>;
+/// Takes the places of a match's first and last byte, and its value if that is known.
+pub(super) type Found<'a> = &'a mut dyn FnMut([Place; 2], Option<&[u8]>) -> Result<(), Error>;
 
 #[derive(Default)]
 pub(super) struct Stream {
     whole: Scanner,
     /// It has the text since the last possible end of a message. `None` while it would find what `whole` does.
     piece: Option<Scanner>,
+    /// If events may be messages, it has the matches of single events, and those between them.
+    by_events: Option<Scanner>,
+    /// On a connection, a message may also begin or end in the middle of both a line and an event.
+    unanchored: Option<Scanner>,
     /// One for each event and line in which a match may still begin.
     places: VecDeque<Place>,
+    /// The offset of the next byte.
+    end: u64,
     /// That of the next byte.
     pub(super) unit: u64,
-}
-
-/// Holds the end of a text, as far back as a match may still begin.
-#[derive(Clone, Default)]
-struct Scanner {
-    text: Vec<u8>,
-    /// The offset of `text` in the stream.
-    base: u64,
-    /// The next match begins here in `text`, or later.
-    from: usize,
-    /// How many bytes the last search left unsettled.
-    unsettled: usize,
 }
 
 impl Stream {
@@ -75,7 +73,13 @@ impl Stream {
         [instruction, turn]: [InstructionCount; 2],
         found: Found,
     ) -> Result<(), Error> {
-        let offset = self.whole.end();
+        let offset = self.end;
+        self.end += bytes.len() as u64;
+        // A `$` says that a value ends with its message, and so with its event if there are no lines.
+        let is_one_text = match division {
+            Division::MessagesOrPieces => !pattern.names_the_end,
+            _ => division != Division::Messages,
+        };
         let begins_with_a_match = || {
             pattern
                 .expression
@@ -83,15 +87,13 @@ impl Stream {
                 .next()
                 .is_some_and(|it| it.0.start == 0)
         };
-        if self.whole.is_between_lines() && self.piece.is_none() {
+        if !is_one_text || self.whole.is_between_lines() && self.piece.is_none() {
             // Nothing before this event can take part in a match.
         } else if division == Division::LinesOrMessages
-            || division != Division::Messages
-                && (instruction == turn || pattern.names_the_end || begins_with_a_match())
+            || (instruction == turn || pattern.names_the_end || begins_with_a_match())
         {
             self.end_piece(pattern, found)?;
-            let piece = Scanner { base: offset, ..Scanner::default() };
-            self.piece = (!self.whole.is_between_lines()).then_some(piece);
+            self.piece = (!self.whole.is_between_lines()).then(|| Scanner::at(offset));
         }
 
         let has_lines = matches!(division, Division::Lines | Division::LinesOrMessages);
@@ -104,20 +106,28 @@ impl Stream {
         }
         self.unit += u64::from(!has_lines);
 
-        let Stream { whole, piece, places, .. } = self;
-        let mut report = |run, value: &[u8]| found(ends(places, run), value);
-        whole.text.extend(bytes);
-        if division == Division::Messages {
+        let Stream { whole, piece, by_events, unanchored, places, .. } = self;
+        let report = &mut |run, value: Option<&[u8]>| found(ends(places, run), value);
+        if division.is_by_events() {
+            let scanner = by_events.get_or_insert_default();
+            scanner.text.extend(bytes);
             for (run, value) in pattern.expression.matches_with_values(bytes, 0) {
                 let run = offset + run.start as u64..offset + run.end as u64;
-                whole.pass_over(pattern, &run, &mut report)?;
-                report(run, &bytes[value])?;
+                scanner.pass_over(pattern, &run, report)?;
+                report(run, Some(&bytes[value]))?;
             }
+            scanner.search(pattern, report)?;
         }
-        whole.search(pattern, &mut report)?;
-        if let Some(piece) = piece {
-            piece.text.extend(bytes);
-            piece.search(pattern, &mut report)?;
+        if division == Division::Stream && pattern.unanchored.is_some() {
+            unanchored.get_or_insert_with(Scanner::unanchored);
+        }
+        if is_one_text {
+            for scanner in [whole].into_iter().chain(piece).chain(unanchored) {
+                scanner.text.extend(bytes);
+                scanner.search(pattern, report)?;
+            }
+        } else {
+            *whole = Scanner::at(self.end);
         }
         let settled = self.settled_offset();
         while self.places.get(1).is_some_and(|next| next.offset <= settled) {
@@ -126,33 +136,33 @@ impl Stream {
         Ok(())
     }
 
-    pub(super) fn finish(&mut self, pattern: &StreamExpression, found: Found) -> Result<(), Error> {
-        if self.piece.is_some() {
-            self.end_piece(pattern, found)?;
-        }
-        let Stream { whole, places, .. } = self;
-        whole.settle(pattern, whole.text.len(), &mut |run, value| found(ends(places, run), value))
+    pub(super) fn finish(self, pattern: &StreamExpression, found: Found) -> Result<(), Error> {
+        let report = &mut |run, value: Option<&[u8]>| found(ends(&self.places, run), value);
+        let scanners = [self.piece, Some(self.whole), self.by_events, self.unanchored];
+        scanners.into_iter().flatten().try_for_each(|it| it.finish(pattern, report))
     }
 
     /// Where the first match that has not been reported may begin, if that is in the bytes so far.
     pub(super) fn unsettled(&self) -> Option<Place> {
-        self.places.front().copied().filter(|_| self.settled_offset() < self.whole.end())
+        self.places.front().copied().filter(|_| self.settled_offset() < self.end)
     }
 
     pub(super) fn held_bytes(&self) -> usize {
-        let piece = self.piece.as_ref().map_or(0, |it| it.text.len());
-        self.whole.text.len() + piece + self.places.len() * size_of::<Place>()
+        self.scanners().map(|it| it.text.len()).sum::<usize>()
+            + self.places.len() * size_of::<Place>()
+    }
+
+    fn scanners(&self) -> impl Iterator<Item = &Scanner> {
+        [&self.whole].into_iter().chain(&self.piece).chain(&self.by_events).chain(&self.unanchored)
     }
 
     fn settled_offset(&self) -> u64 {
-        let settled = |it: &Scanner| it.base + it.from as u64;
-        self.piece.iter().map(settled).fold(settled(&self.whole), u64::min)
+        self.scanners().map(Scanner::settled_offset).fold(self.end, u64::min)
     }
 
     fn end_piece(&mut self, pattern: &StreamExpression, found: Found) -> Result<(), Error> {
-        let mut piece = self.piece.take().unwrap_or_else(|| self.whole.clone());
-        let report = &mut |run, value: &[u8]| found(ends(&self.places, run), value);
-        piece.settle(pattern, piece.text.len(), report)
+        let piece = self.piece.take().unwrap_or_else(|| self.whole.clone());
+        piece.finish(pattern, &mut |run, value| found(ends(&self.places, run), value))
     }
 }
 
@@ -162,70 +172,4 @@ fn ends(places: &VecDeque<Place>, run: Range<u64>) -> [Place; 2] {
         offset,
         ..places[places.partition_point(|it| it.offset <= offset) - 1]
     })
-}
-
-/// Takes the offsets of a match in the stream, and its value.
-type Report<'a> = &'a mut dyn FnMut(Range<u64>, &[u8]) -> Result<(), Error>;
-
-impl Scanner {
-    fn end(&self) -> u64 {
-        self.base + self.text.len() as u64
-    }
-
-    fn is_between_lines(&self) -> bool {
-        self.from == self.text.len() && self.text.last().is_none_or(|&byte| byte == b'\n')
-    }
-
-    /// Reports the matches that no later bytes can change, and drops their text.
-    fn search(&mut self, pattern: &StreamExpression, report: Report) -> Result<(), Error> {
-        let (len, waiting) = (self.text.len(), self.text.len() - self.from);
-        if self.unsettled > RETRIED_BYTES_MAX && waiting < 2 * self.unsettled {
-            return Ok(());
-        }
-        let settled = pattern.settled_until(&self.text, self.from);
-        self.settle(pattern, settled.max(len.saturating_sub(MATCH_BYTES_MAX)), report)?;
-        let dropped = self.from.saturating_sub(CHARACTER_BYTES_MAX);
-        self.text.drain(..dropped);
-        self.text.shrink_to(2 * self.text.len() + RETRIED_BYTES_MAX);
-        (self.base, self.from) = (self.base + dropped as u64, self.from - dropped);
-        self.unsettled = self.text.len() - self.from;
-        Ok(())
-    }
-
-    /// Reports the matches that begin before `until` in the text.
-    fn settle(
-        &mut self,
-        pattern: &StreamExpression,
-        until: usize,
-        report: Report,
-    ) -> Result<(), Error> {
-        if until > self.from {
-            let matches = pattern.expression.matches_with_values(&self.text, self.from);
-            self.from = until;
-            for (run, value) in matches.take_while(|(run, _)| run.start < until) {
-                report(
-                    self.base + run.start as u64..self.base + run.end as u64,
-                    &self.text[value],
-                )?;
-                self.from = self.from.max(run.end);
-            }
-        }
-        Ok(())
-    }
-
-    /// Goes on after a match that was found otherwise, and reports those that lie wholly before it.
-    fn pass_over(
-        &mut self,
-        pattern: &StreamExpression,
-        run: &Range<u64>,
-        report: Report,
-    ) -> Result<(), Error> {
-        let before = &mut |earlier: Range<u64>, value: &[u8]| match earlier.end <= run.start {
-            true => report(earlier, value),
-            false => Ok(()),
-        };
-        self.settle(pattern, (run.start - self.base) as usize, before)?;
-        (self.from, self.unsettled) = ((run.end - self.base) as usize, 0);
-        Ok(())
-    }
 }

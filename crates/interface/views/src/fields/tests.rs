@@ -1,7 +1,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use contrail_api::{EventGroup, Framing as Preset};
-use contrail_query::Grain;
+use contrail_query::{Selector, Term};
 use contrail_recording::{
     Options, StreamExpression, TrafficReader, identities, record, regular_expression,
 };
@@ -198,7 +198,7 @@ fn of_bare_guest(messages: &[&str]) -> Vec<String> {
 #[test]
 fn a_bare_guests_events_are_messages_unless_they_may_be_pieces_of_lines() {
     assert_eq!(
-        of_bare_guest(&["to=ann", "GET to=bob", "t", "o=cy;", "ping"]),
+        of_bare_guest(&["to=ann;", "GET to=bob;", "t", "o=cy;", "ping"]),
         ["ann", "bob", "cy", "cy", "ann or bob or cy"]
     );
     assert_eq!(
@@ -282,7 +282,7 @@ fn each_of_thousands_of_values_is_named_and_lists_the_replies_that_it_could_have
 #[test]
 fn a_value_that_has_expired_could_be_any() {
     let mut values = Values::new(u64::MAX);
-    let ann = values.value(b"ann").unwrap();
+    let ann = values.value(Some(b"ann")).unwrap();
     let alternatives = values.list(&[values::Value::EXPIRED, ann]).unwrap();
     assert!(values.is_within(alternatives, "bob"));
     let groups = values.groups(HashMap::from([(alternatives, Tally::default())]), Some("bob"));
@@ -383,4 +383,50 @@ fn a_value_is_found_anywhere_in_a_long_body() {
             .chain([format!("{GET}bob\r\n\r\n"), format!(">{OK}")]);
         assert_eq!(Talk::new(texts).framed(Preset::Http).of_events(Side::Outputs), ["somebody"]);
     }
+}
+
+#[test]
+fn a_message_may_begin_in_the_middle_of_a_line_and_of_an_event() {
+    let texts = ["POST /ann\n\n{}POST /bob\n\n{}", "ok"];
+    let replies = |field| Talk::new(texts).with_field(field).of_events(Side::Outputs);
+    assert_eq!(replies(r"^POST /(\w+)"), ["ann or bob"]);
+    assert_eq!(replies(r"(?m)^POST /(\w+)"), ["ann"]);
+
+    let talk = Talk::new(["ann 3\nxyzbob 0\n", "ok"]).with_field(r"^(\w+) ");
+    assert_eq!(talk.of_events(Side::Outputs), ["ann or xyzbob or (unknown)"]);
+    assert_eq!(
+        talk.sift(Side::Outputs, talk.positions(Side::Outputs), Some("bob")).listed.len(),
+        1
+    );
+}
+
+/// A request whose match is so long, in packets.
+fn with_long_match(before: usize, within: usize, after: usize) -> Talk {
+    let [before, within, after] = [before, within, after].map(|len| " ".repeat(len));
+    let body = format!("{before}<{within}to=ann;{after}");
+    let request = format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let packets = request.as_bytes().chunks(100).map(Vec::from);
+    Talk::new(packets.chain([format!(">{OK}").into()])).with_field(r"(?s)<.*?to=(\w+)")
+}
+
+#[test]
+fn a_long_match_is_found_or_else_its_value_is_unknown() {
+    for (talk, expected) in [
+        (with_long_match((1 << 20) - 9000, 200_000, 0), "ann"),
+        (with_long_match(0, 9, 3 << 20), "ann"),
+        (with_long_match(0, 3 << 20, 0), "(unknown)"),
+    ] {
+        assert_eq!(talk.of_events(Side::Outputs), [expected]);
+        assert_eq!(talk.framed(Preset::Http).of_events(Side::Outputs), [expected]);
+    }
+}
+
+#[test]
+fn a_value_may_go_on_in_the_next_event_of_a_channel_without_lines() {
+    assert_eq!(of_bare_guest(&["to=an", "n;", "to=bob;"]), ["an or ann", "ann", "bob"]);
+    assert_eq!(of_bare_guest(&["to=ann", "to=bob"]), ["ann or annto", "annto or bob"]);
+
+    let recording = echo(["to=ann", "to=bob"].map(|it| (7, it.to_owned())));
+    let talk = Talk { recording, channel: Channel(7), sifting: Sifting::default() };
+    assert_eq!(talk.with_field(r"to=(\w+)$").of_events(Side::Outputs), ["ann", "bob"]);
 }

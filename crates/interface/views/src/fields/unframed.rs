@@ -19,8 +19,6 @@ use super::{ChannelKind, Question};
 
 /// A longer event is taken as several.
 const EVENT_BYTES_MAX: u32 = 16 << 20;
-/// A bare guest's channel has lines if one ends within so many of its first bytes.
-const FIRST_LINE_BYTES_MAX: u64 = 64 << 10;
 /// With more channels than this, another pass finds where each ends, so that its reader can be dropped there.
 const READERS_KEPT_MAX: usize = 1000;
 /// About what an entry of [`Reader::carried`] takes.
@@ -128,26 +126,25 @@ fn outlines(question: &Question) -> Result<HashMap<Channel, Outline>, Error> {
         (channel, Outline { division: kind.division, last_event: None })
     };
     let mut outlines = HashMap::from_iter(question.channels.iter().map(outline));
-    // How many bytes each channel that may have lines has had without one.
-    let may_have_lines = outlines.iter().filter(|(_, it)| it.division == Division::Messages);
-    let mut searched = HashMap::<Channel, u64>::from_iter(may_have_lines.map(|(&it, _)| (it, 0)));
+    let may_have_lines = outlines.values().filter(|it| it.division == Division::MessagesOrPieces);
+    let mut without_lines = may_have_lines.count();
     let needs_ends = outlines.len() > READERS_KEPT_MAX;
     let mut bytes = question.recording.event_bytes(question.side);
     for event in question.events() {
-        if !needs_ends && searched.is_empty() {
+        if !needs_ends && without_lines == 0 {
             break;
         }
         let (side, Event { channel, instruction, position, len, .. }) = event?;
         let Some(outline) = outlines.get_mut(&channel) else { continue };
         outline.last_event = needs_ends.then_some(instruction);
-        if let Some(searched_bytes) = searched.get_mut(&channel).filter(|_| side == question.side) {
-            let len = len.min((FIRST_LINE_BYTES_MAX - *searched_bytes) as u32);
-            *searched_bytes += u64::from(len);
-            if bytes.read(position, len)?.contains(&b'\n') {
-                outline.division = Division::LinesOrMessages;
-            }
-            if outline.division != Division::Messages || *searched_bytes == FIRST_LINE_BYTES_MAX {
-                searched.remove(&channel);
+        if outline.division == Division::MessagesOrPieces && side == question.side {
+            for offset in (0..len).step_by(EVENT_BYTES_MAX as usize) {
+                let position = Position(position.0 + u64::from(offset));
+                if bytes.read(position, (len - offset).min(EVENT_BYTES_MAX))?.contains(&b'\n') {
+                    outline.division = Division::LinesOrMessages;
+                    without_lines -= 1;
+                    break;
+                }
             }
         }
     }
@@ -208,7 +205,7 @@ impl Reader {
         self.turn = Some((side, turn));
         if side != question.side
             && self.kind.requests == Some(side)
-            && self.division != Division::Messages
+            && !self.division.is_by_events()
         {
             self.next_request.get_or_insert(event.instruction);
         }
@@ -222,7 +219,7 @@ impl Reader {
                 self.note(question, place == 0, ends, values.value(value)?);
                 Ok(())
             })?;
-            ends_line = self.division == Division::Messages || bytes.ends_with(b"\n");
+            ends_line = self.division.is_by_events() || bytes.ends_with(b"\n");
         }
         self.streams[place] = stream;
         Ok(ends_line)
@@ -256,7 +253,8 @@ impl Reader {
         self.carried.entry(value).and_modify(|it| *it = since.min(*it)).or_insert(since);
         if is_on_asked_side && self.division != Division::Stream {
             self.lines.matches.push(([first.unit, last.unit], value));
-            self.lines.latest_match = Some(first);
+            let latest = self.lines.latest_match.filter(|it| it.offset > first.offset);
+            self.lines.latest_match = latest.or(Some(first));
         }
     }
 
@@ -267,7 +265,7 @@ impl Reader {
             || self.turn.is_some_and(|(_, since)| is_past(since));
         is_past(now)
             && self.division != Division::Stream
-            && (self.division == Division::Messages || has_next_value)
+            && (self.division.is_by_events() || has_next_value)
             && self.next_request.is_none_or(is_past)
             && self.lines.waiting.is_empty()
             && self.streams.iter().filter_map(Stream::unsettled).all(|it| is_past(it.instruction))
@@ -281,7 +279,7 @@ impl Reader {
         asked: &mut Asked,
         values: &mut Values,
     ) -> Result<Vec<(InstructionCount, Value)>, Error> {
-        for (place, mut stream) in std::mem::take(&mut self.streams).into_iter().enumerate() {
+        for (place, stream) in std::mem::take(&mut self.streams).into_iter().enumerate() {
             stream.finish(pattern, &mut |ends, value| {
                 self.note(question, place == 0, ends, values.value(value)?);
                 Ok(())

@@ -1,8 +1,9 @@
 //! The values of a field, the sets of them that an event could have, and the groups that those sets make.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
+use contrail_api::LeakKind;
 use contrail_recording::Error;
 
 use crate::sieve::Tally;
@@ -10,9 +11,13 @@ use crate::sieve::Tally;
 pub const BETWEEN_ALTERNATIVES: &str = " or ";
 /// Stands for the values in a part of the run that has expired, which may be any.
 pub const EXPIRED_VALUES: &str = "(expired)";
+/// Stands for the value of a match whose ends cannot be told, which may be any.
+pub const UNKNOWN_VALUE: &str = "(unknown)";
 const NO_MATCH: &str = "(no match)";
 /// With more alternatives than this, an event is counted under each, in a group such as `ann or ...`.
 const NAMED_TOGETHER_MAX: usize = 4;
+/// Bytes that could be those of more customers than this could be anybody's.
+const CUSTOMERS_MAX: usize = 16;
 const OR_OTHERS: &str = " or ...";
 /// A longer value is cut, and then ends with `...`.
 const VALUE_BYTES_MAX: usize = 200;
@@ -27,6 +32,14 @@ pub(super) struct Value(u32);
 pub(super) struct Alternatives {
     list: u32,
     count: u32,
+}
+
+/// Those to whom some bytes could belong.
+#[derive(Debug, Default)]
+pub(crate) struct Customers {
+    names: Vec<Rc<str>>,
+    /// One of the names stands for any, or is cut, or some are left out.
+    is_open: bool,
 }
 
 /// Holds each value and each list once, within a budget of memory.
@@ -51,14 +64,41 @@ impl Alternatives {
     }
 }
 
+impl Customers {
+    /// `None` if both are surely one customer.
+    pub(crate) fn leak_to(&self, other: &Customers) -> Option<LeakKind> {
+        let shares_a_name = self.names.iter().any(|name| other.names.contains(name));
+        match (self.names.len(), other.names.len()) {
+            (0, _) | (_, 0) => Some(LeakKind::Unnamed),
+            _ if self.is_open || other.is_open => Some(LeakKind::Possible),
+            _ if !shares_a_name => Some(LeakKind::Certain),
+            (1, 1) => None,
+            _ => Some(LeakKind::Possible),
+        }
+    }
+
+    pub(crate) fn add_names(&self, all: &mut BTreeSet<String>) {
+        for name in &self.names {
+            if !all.contains(&**name) {
+                all.insert(if all.len() > CUSTOMERS_MAX { "...".into() } else { name.to_string() });
+            }
+        }
+    }
+}
+
 impl Value {
     pub(super) const EXPIRED: Value = Value(0);
+    const UNKNOWN: Value = Value(1);
+
+    fn could_be_any(self) -> bool {
+        self <= Value::UNKNOWN
+    }
 }
 
 impl Values {
     pub(super) fn new(held_bytes_max: u64) -> Values {
         Values {
-            texts: vec![EXPIRED_VALUES.into()],
+            texts: vec![EXPIRED_VALUES.into(), UNKNOWN_VALUE.into()],
             by_text: HashMap::new(),
             lists: vec![Rc::from([])],
             by_list: HashMap::from([(Rc::from([]), 0)]),
@@ -79,8 +119,8 @@ impl Values {
         self.held_bytes -= bytes as u64;
     }
 
-    pub(super) fn value(&mut self, bytes: &[u8]) -> Result<Value, Error> {
-        let text = printable(bytes);
+    pub(super) fn value(&mut self, bytes: Option<&[u8]>) -> Result<Value, Error> {
+        let Some(text) = bytes.map(printable) else { return Ok(Value::UNKNOWN) };
         if let Some(&known) = self.by_text.get(text.as_str()) {
             return Ok(known);
         }
@@ -122,7 +162,7 @@ impl Values {
         let names_a_group = wanted.contains(BETWEEN_ALTERNATIVES) || wanted == NO_MATCH;
         let fits = |&value: &Value| {
             *self.texts[value.0 as usize] == *of_many.unwrap_or(wanted)
-                || (value == Value::EXPIRED && !names_a_group)
+                || (value.could_be_any() && !names_a_group)
         };
         let find = || self.lists[list as usize].iter().position(fits);
         let place = *self.wanted_places.entry(list).or_insert_with(find);
@@ -152,12 +192,23 @@ impl Values {
                     total.add(*tally);
                 }
                 let text = &*self.texts[value.0 as usize];
-                if wanted.is_none_or(|wanted| wanted == text || value == Value::EXPIRED) {
+                if wanted.is_none_or(|wanted| wanted == text || value.could_be_any()) {
                     groups.entry(format!("{text}{OR_OTHERS}")).or_default().add(total);
                 }
             }
         }
         groups
+    }
+
+    pub(super) fn customers(&self, alternatives: Alternatives) -> Customers {
+        let listed = self.of(alternatives.first(CUSTOMERS_MAX));
+        let mut names = Vec::from_iter(listed.iter().map(|it| self.texts[it.0 as usize].clone()));
+        if listed.len() < alternatives.count() {
+            names.push("...".into());
+        }
+        let is_open = listed.iter().any(|value| value.could_be_any())
+            || names.iter().any(|name| name.ends_with("..."));
+        Customers { names, is_open }
     }
 
     fn of(&self, Alternatives { list, count }: Alternatives) -> &[Value] {
@@ -167,7 +218,7 @@ impl Values {
     fn name(&self, alternatives: Alternatives) -> String {
         let values = self.of(alternatives).iter();
         let mut names = Vec::from_iter(values.map(|value| &*self.texts[value.0 as usize]));
-        names.sort_unstable_by_key(|&name| (name == EXPIRED_VALUES, name));
+        names.sort_unstable_by_key(|&name| ([EXPIRED_VALUES, UNKNOWN_VALUE].contains(&name), name));
         if names.is_empty() { NO_MATCH.into() } else { names.join(BETWEEN_ALTERNATIVES) }
     }
 }

@@ -6,10 +6,10 @@ use anyhow::Result;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::cluster::{Cluster, Shape};
+use crate::cluster::{Choice, Cluster};
 use crate::program::Timed;
 use crate::questions::{Asker, DATA, Question};
-use crate::recordings::Recording;
+use crate::recordings::{Recording, Uploaded};
 use crate::report::{number, percentile};
 use crate::{Bench, count};
 
@@ -21,22 +21,30 @@ pub(crate) struct Options {
     /// Time `contrail query` on this machine, and not a cluster
     // Give it to time the engine alone. Off by default, since users ask a cluster. It chooses a load, so
     // there is no gain to measure (`journal/scouts.md`).
-    #[arg(long)]
+    #[arg(long, conflicts_with = "cluster")]
     one_machine: bool,
     #[command(flatten)]
-    shape: Shape,
+    uploaded: Uploaded,
+    #[command(flatten)]
+    choice: Choice,
 }
 
 const HEADING: [&str; 7] = ["guest", "query", "count", "wait: p50", "most", "CPU: p50", "most"];
 
 pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
-    let recordings = bench.generate_all(&bench.guests.clone()).await?;
+    let mut recordings = match options.uploaded.is_empty() {
+        true => bench.generate_all(&bench.guests.clone()).await?,
+        false => Vec::new(),
+    };
     let cluster = match options.one_machine {
         true => None,
-        false => Some(options.shape.start(bench, &bench.measured).await?),
+        false => Some(options.choice.open(bench).await?),
     };
     if let Some(cluster) = &cluster {
-        cluster.local()?.restart_with(&[("link_after_queries", "false".into())]).await?;
+        recordings.extend(options.uploaded.open(bench, cluster).await?);
+        if let Ok(local) = cluster.local() {
+            local.restart_with(&[("link_after_queries", "false".into())]).await?;
+        }
     }
     let mut rows = vec![HEADING.map(String::from)];
     for recording in &recordings {
@@ -63,7 +71,7 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
             ]);
         }
         let pairs = outcomes.iter().map(|(question, timed)| (question, timed));
-        bench.checker.check(None, pairs).await?;
+        bench.checker.check(cluster.as_deref(), pairs).await?;
     }
     bench.report.table(2, &rows);
     Ok(())
@@ -97,6 +105,13 @@ async fn ask(bench: &Bench, cluster: Option<&Cluster>, question: &Question) -> R
             .await);
     };
     cluster.empty_caches().await?;
-    let (timed, core_seconds) = cluster.metered(cluster.ask(question)).await?;
+    // A given cluster may have a graph, or link one once the first questions have earned it.
+    let asking = async {
+        match cluster.local() {
+            Ok(_) => cluster.ask(question).await,
+            Err(_) => cluster.ask_cold(question).await,
+        }
+    };
+    let (timed, core_seconds) = cluster.metered(asking).await?;
     Ok(Timed { core_seconds, ..timed })
 }

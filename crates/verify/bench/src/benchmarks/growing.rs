@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::cluster::{Cluster, Shape};
+use crate::cluster::{Choice, Cluster};
 use crate::load::Outcome;
 use crate::questions::{Asker, Question, TABLE};
 use crate::recordings::Guest;
@@ -30,7 +30,7 @@ const KILLED_AT: u64 = 80;
 const ROUNDS: u64 = 2;
 const COMPARISONS: usize = 12;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const PHASES: [&str; 3] = ["follow", "prepare ahead", "merge volumes"];
+const PHASES: [&str; 2] = ["follow", "merge volumes"];
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -48,7 +48,7 @@ pub(crate) struct Options {
     #[command(flatten)]
     pacing: Pacing,
     #[command(flatten)]
-    shape: Shape,
+    choice: Choice,
 }
 
 /// The runs' own clock.
@@ -73,7 +73,7 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
         );
     }
     let probes = plan_probes(&script, options.services as u64).await?;
-    let cluster = options.shape.start(bench, &bench.measured).await?;
+    let cluster = options.choice.open(bench).await?;
     let start = |number: usize| {
         Service::start(
             &cluster,
@@ -97,8 +97,8 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
             try_join_all(probes.map(|(probe, service)| ask(&cluster, clock, probe, service)))
                 .await?;
         sleep_until(clock.at(instructions / 100 * KILLED_AT)).await;
-        let recovery =
-            if cluster.nodes.len() > 1 { kill_follower(&cluster).await? } else { f64::NAN };
+        let can_kill = cluster.nodes.len() > 1 && cluster.local().is_ok();
+        let recovery = if can_kill { kill_follower(&cluster).await? } else { f64::NAN };
         anyhow::Ok((outcomes, recovery))
     };
     let (mut outcomes, recovery) = tokio::select! {
@@ -133,7 +133,9 @@ async fn compare_with_whole(
     cluster: &Cluster,
     service: Service,
 ) -> Result<Vec<Outcome>> {
-    cluster.local()?.start_stopped_nodes().await?;
+    if let Ok(local) = cluster.local() {
+        local.start_stopped_nodes().await?;
+    }
     let whole = service.script.whole.clone();
     let recordings = [service.finish(bench, cluster).await?, whole.clone()];
     cluster.upload(&whole).await?;

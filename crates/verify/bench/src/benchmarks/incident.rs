@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::mix::{disturb, headline};
-use crate::cluster::{Cluster, Shape};
+use crate::cluster::{Choice, Cluster};
 use crate::load::{self, CLASSES, Outcome};
 use crate::questions::{self, Asker, DATA, Question, TABLE};
 use crate::recordings::Guest;
@@ -41,7 +41,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     calm: Duration,
     /// Kill or pause a node this often, in turn, and bring it back after half that time
-    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds, conflicts_with = "cluster")]
     fault_every: Duration,
     /// Stop once the runs have been generated
     // Give it to generate them while something else is built. Off by default, since it times nothing.
@@ -50,7 +50,7 @@ pub(crate) struct Options {
     #[command(flatten)]
     pacing: Pacing,
     #[command(flatten)]
-    shape: Shape,
+    choice: Choice,
 }
 
 impl Options {
@@ -87,9 +87,7 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
     let scripts = try_join_all(wholes.into_iter().map(|whole| Script::of(bench, whole))).await?;
     let arrivals = plan(bench, options, &scripts).await?;
 
-    let cluster = Shape { links_on_upload: true, ..options.shape.clone() }
-        .start(bench, &bench.measured)
-        .await?;
+    let cluster = options.choice.linking_uploads().open(bench).await?;
     let every = options.pacing.checkpoint_every as u64;
     let start = |(number, script): (usize, Arc<Script>)| {
         let name = format!("{}-{number}", script.whole.guest.name);
@@ -99,7 +97,14 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
     let ahead = grow(bench, options, &cluster, &mut services).await?;
 
     let names = Vec::from_iter(services.iter().map(|service| service.name.clone()));
-    let (mut faults, random, local) = (0, StdRng::from_rng(&mut bench.random), cluster.local()?);
+    let (mut faults, random) = (0, StdRng::from_rng(&mut bench.random));
+    let local = cluster.local().ok();
+    let harming = async {
+        match local {
+            Some(local) => disturb(local, options.fault_every, random, &mut faults).await,
+            None => std::future::pending().await,
+        }
+    };
     let growing = async {
         try_join_all(services.iter_mut().map(|service| service.grow_to(u64::MAX, rate))).await?;
         std::future::pending().await
@@ -110,14 +115,16 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
         try_join_all(names.iter().map(|name| await_length(&cluster, name, is_long))).await?;
         tokio::select! {
             measured = cluster.metered(offer(&cluster, &names, arrivals)) => measured,
-            Err(error) = disturb(local, options.fault_every, random, &mut faults) => Err(error),
+            Err(error) = harming => Err(error),
         }
     };
     let (asked, spent) = tokio::select! {
         measured = burst => measured?,
         outcome = growing => return outcome,
     };
-    local.start_stopped_nodes().await?;
+    if let Some(local) = local {
+        local.start_stopped_nodes().await?;
+    }
     let (lengths, outcomes): (Vec<_>, Vec<_>) =
         asked?.into_iter().map(|it| (it.length, it.outcome)).unzip();
     report(bench, &outcomes);

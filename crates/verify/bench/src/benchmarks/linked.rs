@@ -15,7 +15,7 @@ use crate::answers::Authority;
 use crate::cluster::{Choice, Cluster};
 use crate::program::Timed;
 use crate::questions::{Asker, DATA, Question};
-use crate::recordings::{Guest, Recording};
+use crate::recordings::{Guest, Recording, Uploaded};
 use crate::report::{Target, number, percentile};
 use crate::{Bench, count};
 
@@ -65,6 +65,8 @@ pub(crate) struct Options {
     /// Compare with the figures that another program, or a shorter run, saved in this file
     #[arg(long, value_name = "FILE")]
     against: Option<PathBuf>,
+    #[command(flatten)]
+    uploaded: Uploaded,
     #[command(flatten)]
     choice: Choice,
 }
@@ -118,8 +120,14 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
         None => Figures::new(),
     };
     let mut figures = Figures::new();
-    for guest in bench.guests.clone() {
-        let own = measure(bench, options, guest).await?;
+    let mut subjects = Vec::from_iter(bench.guests.iter().map(|&guest| (guest, None)));
+    if !options.uploaded.is_empty() {
+        let cluster = options.choice.open(bench).await?;
+        let uploaded = options.uploaded.open(bench, &cluster).await?;
+        subjects = Vec::from_iter(uploaded.into_iter().map(|it| (it.guest, Some(it))));
+    }
+    for (guest, uploaded) in subjects {
+        let own = measure(bench, options, guest, uploaded).await?;
         compare(bench, guest, &own, earlier.get(guest.name).unwrap_or(&BTreeMap::new()));
         figures.insert(guest.name.into(), own);
     }
@@ -131,10 +139,14 @@ async fn measure(
     bench: &mut Bench,
     options: &Options,
     guest: &'static Guest,
+    uploaded: Option<Arc<Recording>>,
 ) -> Result<BTreeMap<String, f64>> {
     // A guest's run and questions depend only on the seed, so that their digests can be kept.
     bench.random = StdRng::seed_from_u64(bench.seed.into());
-    let recording = bench.generate(guest).await?;
+    let recording = match uploaded {
+        Some(recording) => recording,
+        None => bench.generate(guest).await?,
+    };
     let mut groups = groups(bench, &recording, options.queries).await?;
     groups.retain(|group| options.ask.is_empty() || options.ask.contains(&group.case));
     groups.retain(|group| !group.questions.is_empty());

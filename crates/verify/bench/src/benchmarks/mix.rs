@@ -15,7 +15,7 @@ use crate::cluster::{Choice, Cluster, Local};
 use crate::load::{self, CLASSES, Outcome};
 use crate::processes::Paused;
 use crate::questions::{self, Asker, Question};
-use crate::recordings::{Guest, Recording};
+use crate::recordings::{Recording, Uploaded};
 use crate::report::number;
 use crate::schedule::{self, Class, POLICIES};
 use crate::{Bench, count, positive, seconds};
@@ -36,11 +36,10 @@ pub(crate) struct Options {
     #[arg(long)]
     burst: bool,
     /// How many recordings to generate, of each guest in turn [default: one of each]
-    #[arg(long, value_name = "N", value_parser = count)]
+    #[arg(long, value_name = "N", value_parser = count, conflicts_with = "uploaded")]
     recordings: Option<usize>,
-    /// Generate none, and use these recordings of the cluster, the most popular first
-    #[arg(long, value_name = "GUEST=ID", value_delimiter = ',', value_parser = uploaded, requires = "cluster", conflicts_with = "recordings")]
-    uploaded: Vec<(&'static Guest, String)>,
+    #[command(flatten)]
+    uploaded: Uploaded,
     /// Ask only under these policies, which keep their proportions
     #[arg(long, value_name = "NAMES", value_delimiter = ',', default_values = POLICIES, value_parser = POLICIES)]
     policies: Vec<String>,
@@ -70,11 +69,6 @@ pub(crate) struct Options {
     choice: Choice,
 }
 
-fn uploaded(text: &str) -> Result<(&'static Guest, String), String> {
-    let (guest, id) = text.split_once('=').ok_or("expected a guest, `=`, and an ID or a name")?;
-    Ok((Guest::named(guest)?, id.into()))
-}
-
 pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
     if options.linked {
         bench.measured.require_link()?;
@@ -85,13 +79,8 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
         return bench.checker.find_answers(None, &Vec::from_iter(&questions)).await;
     }
     let cluster = options.choice.open(bench).await?;
-    let mut recordings = Vec::new();
-    for (guest, id) in &options.uploaded {
-        recordings.push(bench.uploaded(&cluster, guest, id).await?);
-    }
-    if let Some(longest) = recordings.iter().map(|it| it.facts.instructions).max() {
-        bench.instructions = longest;
-    } else {
+    let mut recordings = options.uploaded.open(bench, &cluster).await?;
+    if recordings.is_empty() {
         recordings = generate(bench, options).await?;
     }
     for recording in &recordings {
@@ -109,9 +98,9 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
 
     let arrivals = schedule::arrivals(&mut bench.random, options.queries, options.rate);
     let offering =
-        cluster.metered(load::offer(&cluster, arrivals.into_iter().zip(questions), true));
+        cluster.with_ledger(load::offer(&cluster, arrivals.into_iter().zip(questions), true));
     let mut faults = 0;
-    let (outcomes, spent) = match options.fault_every {
+    let (outcomes, ledger) = match options.fault_every {
         None => offering.await?,
         Some(period) => {
             let (local, random) = (cluster.local()?, StdRng::from_rng(&mut bench.random));
@@ -119,9 +108,7 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
                 measured = offering => measured?,
                 Err(error) = disturb(local, period, random, &mut faults) => return Err(error),
             };
-            for node in local.with_role("node").await?.iter().filter(|node| node.pid().is_err()) {
-                local.start(node).await?;
-            }
+            local.start_stopped_nodes().await?;
             measured
         }
     };
@@ -132,6 +119,8 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
     let names: Vec<_> = recordings.iter().map(|recording| recording.guest.name).collect();
     bench.report.line(format_args!("{cluster}; recordings of {}", names.join(", ")));
     bench.report.table(1, &load::table(&groups(&outcomes, options.linked)));
+    ledger.report(&recordings, &mut bench.report);
+    let spent = ledger.core_seconds();
     bench.report.line(format_args!(
         "the nodes spent {spent:.1} core-seconds, and {ahead:.1} on linking before"
     ));

@@ -4,6 +4,7 @@ mod cold;
 mod crowd;
 mod faults;
 mod first;
+mod fleet;
 mod growing;
 mod incident;
 mod isolation;
@@ -36,6 +37,8 @@ pub(crate) enum Benchmark {
     Wide(wide::Options),
     /// Live services: the cores that follow them, how soon an output can be asked about, and a lost follower
     Growing(growing::Options),
+    /// 300 live services, idle and then at skewed rates while nodes fail: costs, lags and searches of all
+    Fleet(fleet::Options),
     /// The mix's burst on three runs that are still growing, while nodes fail
     Incident(incident::Options),
     /// A service whose past expires, over 2,000 checkpoints: the store, etcd, memory and a query's wait
@@ -61,6 +64,7 @@ impl Benchmark {
             | Benchmark::Linked(_)
             | Benchmark::Cold(_)
             | Benchmark::First(_)
+            | Benchmark::Fleet(_)
             | Benchmark::Growing(_)
             | Benchmark::Incident(_)
             | Benchmark::Questions(_)
@@ -83,6 +87,7 @@ impl Benchmark {
             Benchmark::First(options) => first::run(bench, options).await,
             Benchmark::Wide(options) => wide::run(bench, options).await,
             Benchmark::Growing(options) => growing::run(bench, options).await,
+            Benchmark::Fleet(options) => fleet::run(bench, options).await,
             Benchmark::Incident(options) => incident::run(bench, options).await,
             Benchmark::Retention(options) => retention::run(bench, options).await,
             Benchmark::Questions(options) => questions::run(bench, options).await,

@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use contrail_api::NewToken;
 use contrail_client::{Client, Method};
-use contrail_settings::ClientSettings;
+use contrail_settings::{ClientSettings, Secret};
 use futures::future::{join_all, try_join_all};
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub(crate) use self::local::{Local, Process};
+use crate::ledger::{Ledger, TASK_CPU_METRIC};
 use crate::program::{Call, Digest, Failure, Linked, Program, Timed};
 use crate::questions::{Question, TABLE};
 use crate::recordings::Recording;
@@ -26,10 +28,6 @@ use crate::{Bench, count, free_disk};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that is down or paused is passed over after this long.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node's own CPU time, and that of its executors. A version that lacks one counts it as zero.
-const CPU_METRICS: [&str; 2] = ["process_cpu_seconds_total", "contrail_executor_cpu_seconds_total"];
-/// The engine's tasks alone. It is the larger only where a node does not count its executors.
-const TASK_CPU_METRIC: &str = "contrail_phase_cpu_seconds_total";
 
 /// The cluster that a benchmark starts on this machine.
 #[derive(Clone, Debug, clap::Args)]
@@ -89,6 +87,11 @@ pub(crate) struct Node {
 }
 
 impl Choice {
+    /// A cluster that is started here will link every upload.
+    pub(crate) fn linking_uploads(&self) -> Choice {
+        Choice { shape: Shape { links_on_upload: true, ..self.shape.clone() }, ..self.clone() }
+    }
+
     pub(crate) async fn open(&self, bench: &Bench) -> Result<Arc<Cluster>> {
         let program = &bench.measured;
         match (&self.cluster, &self.keep_cluster) {
@@ -154,6 +157,14 @@ impl Cluster {
         &self.client
     }
 
+    /// The settings of a user who is no administrator.
+    pub(crate) async fn settings_of(&self, user: String) -> Result<ClientSettings> {
+        let request =
+            NewToken { user, administrator: false, groups: Vec::new(), valid_seconds: None };
+        let token = Secret::new(self.client.issue_token(&request).await?.secret);
+        Ok(ClientSettings { token, ..ClientSettings::load(&self.client_file)? })
+    }
+
     /// Whether no node has a job.
     pub(crate) async fn is_idle(&self) -> Result<bool> {
         let page = self.request(Method::GET, "/v1/cluster/load").await?;
@@ -208,6 +219,13 @@ impl Cluster {
         self.ask_until(question, Instant::now(), self.program.timeout).await
     }
 
+    /// As if the recording had no graph.
+    pub(crate) async fn ask_cold(&self, question: &Question) -> Timed {
+        let (due, limit) = (Instant::now(), self.program.timeout);
+        let call = submission(self.call().timeout(limit), question);
+        self.answer(call.args(self.program.cold_options()), due, limit).await
+    }
+
     pub(crate) fn timeout(&self) -> Duration {
         self.program.timeout
     }
@@ -236,7 +254,11 @@ impl Cluster {
         due: Instant,
         limit: Duration,
     ) -> Timed {
-        let reply = submission(self.call().timeout(limit), question).arg("--json").text().await;
+        self.answer(submission(self.call().timeout(limit), question), due, limit).await
+    }
+
+    async fn answer(&self, submission: Call, due: Instant, limit: Duration) -> Timed {
+        let reply = submission.arg("--json").text().await;
         let elapsed = due.elapsed().as_secs_f64();
         let parse = |text: String| {
             serde_json::from_str::<Value>(&text).map_err(|error| Failure::Error(error.to_string()))
@@ -340,21 +362,23 @@ impl Cluster {
         Ok(phases.map(|phase| metric(&sheets, &format!("{TASK_CPU_METRIC}{{phase=\"{phase}\"}}"))))
     }
 
-    /// Also returns the core-seconds that the nodes spent meanwhile, by their metrics. They are
-    /// read every second, so that a node that starts again loses little.
+    /// Also returns the core-seconds that the nodes spent meanwhile.
     pub(crate) async fn metered<T>(&self, work: impl Future<Output = T>) -> Result<(T, f64)> {
-        let clients = self.node_clients()?;
-        let (mut seen, mut total) = (vec![None; clients.len()], 0.0);
+        self.with_ledger(work).await.map(|(output, ledger)| (output, ledger.core_seconds()))
+    }
+
+    /// Also returns what the nodes counted meanwhile. Their metrics are read every second, so that a
+    /// node that starts again loses little.
+    pub(crate) async fn with_ledger<T>(
+        &self,
+        work: impl Future<Output = T>,
+    ) -> Result<(T, Ledger)> {
+        let (clients, mut ledger) = (self.node_clients()?, Ledger::default());
         let mut sample = async || {
-            let sheets =
-                join_all(clients.iter().map(|client| timeout(NODE_TIMEOUT, client.metrics())))
-                    .await;
-            for (seen, sheet) in seen.iter_mut().zip(sheets) {
+            let sheets = clients.iter().map(|client| timeout(NODE_TIMEOUT, client.metrics()));
+            for (node, sheet) in join_all(sheets).await.into_iter().enumerate() {
                 if let Ok(Ok(sheet)) = sheet {
-                    let processes: f64 = CPU_METRICS.iter().map(|name| metric(&sheet, name)).sum();
-                    let now = processes.max(metric(&sheet, TASK_CPU_METRIC));
-                    let before = seen.replace(now).unwrap_or(now);
-                    total += if now < before { now } else { now - before };
+                    ledger.read(node, &sheet);
                 }
             }
         };
@@ -367,7 +391,7 @@ impl Cluster {
         };
         let output = tokio::select! { output = work => output, never = sampling => never };
         sample().await;
-        Ok((output, total))
+        Ok((output, ledger))
     }
 }
 

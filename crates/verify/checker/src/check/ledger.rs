@@ -115,6 +115,11 @@ impl<'a> QueryLife<'a> {
         ended.map(|(exchange, status)| (exchange.ended, *status))
     }
 
+    /// Whether its answer is computed as it is read, and so is not stored.
+    pub(super) fn is_on_demand(&self) -> bool {
+        self.statuses.iter().any(|(_, status)| status.is_on_demand)
+    }
+
     /// Whether the graph gave the end of its answer.
     pub(super) fn is_answered_from_graph(&self) -> bool {
         self.statuses.iter().any(|(_, status)| status.state == State::Done && status.reads_graph())

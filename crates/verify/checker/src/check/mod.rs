@@ -29,6 +29,7 @@ use ledger::Ledger;
 
 /// More than this many breaches of one promise are counted, and not shown.
 const BREACHES_SHOWN_MAX: usize = 5;
+const ON_DEMAND: &str = "queries answered on demand";
 
 /// Each is a row of `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,6 +110,10 @@ impl Report {
         wanted.iter().copied().filter(is_lacking).collect()
     }
 
+    pub fn has_answers_on_demand(&self) -> bool {
+        self.lacks(&[Coverage::Counted(ON_DEMAND)]).is_empty()
+    }
+
     fn add(&mut self, ledger: &Ledger<'_>) {
         queries::check(ledger, &mut self.verdict);
         recordings::check(ledger, &mut self.verdict);
@@ -172,7 +177,9 @@ impl Report {
             count("queries answered in their reply", is_quick.into());
             let done = life.statuses.iter().filter(|(_, status)| status.state == State::Done);
             let ends = Vec::from_iter(done.filter_map(|(_, status)| status.progress.as_ref()));
+            count(ON_DEMAND, life.is_on_demand().into());
             count("queries answered by scouts", ends.iter().any(|it| it.has_only_scouts()).into());
+            count("queries answered with hubs", ends.iter().any(|it| it.uses_hubs()).into());
             count("queries answered by blocks", ends.iter().any(|it| it.streams_blocks()).into());
             count("queries with a large answer", (life.oracle.len() > ANSWER_BYTES_MAX).into());
             let (is_from_graph, is_on_length) =

@@ -17,14 +17,14 @@ pub(super) fn check(ledger: &Ledger<'_>, verdict: &mut Verdict) {
             if let (Request::Results { after, through, .. }, Reply::Rows(rows)) =
                 (&exchange.request, &exchange.reply)
             {
-                let outcome = rows_are_exact(life.oracle, &whole, *after, *through, rows);
+                let outcome = rows_are_exact(life, &whole, *after, *through, rows);
                 judge(Promise::ExactAnswer, outcome.map_err(|problem| blame(problem, exchange)));
             }
         }
         for (exchange, status) in
             life.statuses.iter().filter(|(_, status)| status.state == State::Done)
         {
-            let is_exact = status.answer.as_ref() == Some(&whole);
+            let is_exact = status.answer.as_ref() == (!life.is_on_demand()).then_some(&whole);
             judge(
                 Promise::ExactAnswer,
                 require(is_exact, "its digest is not the oracle's", exchange),
@@ -40,9 +40,9 @@ pub(super) fn check(ledger: &Ledger<'_>, verdict: &mut Verdict) {
             }
         }
         judge(Promise::QuerySaved, stays_known(life).and(had_a_quorum(life, ledger.faults)));
-        judge(Promise::QueryEnds, ends(life));
+        judge(Promise::QueryEnds, ends(ledger, life));
         judge(Promise::AnsweredDespiteOneFault, is_answered(life, ledger.faults));
-        judge(Promise::EndIsFinal, end_is_final(life));
+        judge(Promise::EndIsFinal, end_is_final(ledger, life));
     }
     check_submissions(ledger, verdict);
 }
@@ -58,12 +58,13 @@ pub(super) fn blame(problem: impl std::fmt::Display, exchange: &Exchange) -> Str
 /// Every connection must deliver a beginning of the oracle's rows past its cursor, and none beyond
 /// `through`. That leaves no room for a gap, a repeat or a revision, within one connection or between any two.
 fn rows_are_exact(
-    oracle: &str,
+    life: &QueryLife<'_>,
     whole: &Digest,
     after: Option<u64>,
     through: Option<u64>,
     rows: &Rows,
 ) -> Result<(), String> {
+    let oracle = life.oracle;
     let bytes_through = |sink| -> usize {
         oracle.split_inclusive('\n').take_while(|line| sink_of(line) <= sink).map(str::len).sum()
     };
@@ -81,8 +82,16 @@ fn rows_are_exact(
         Ending::EndOfSets { rows, bytes } if (rows, bytes) != (&whole.rows, &whole.bytes) => {
             Err("its end marker is not the oracle's".into())
         }
+        Ending::EndOnDemand if !life.is_on_demand() => Err("no status says on demand".into()),
         _ => Ok(()),
     }
+}
+
+/// An answer on demand goes with its recording.
+fn is_rightly_lost(ledger: &Ledger<'_>, life: &QueryLife<'_>, exchange: &Exchange) -> bool {
+    exchange.reply.code() == Some("answer_lost")
+        && life.is_on_demand()
+        && ledger.may_be_deleted(&life.submission.recording, exchange.ended)
 }
 
 fn stays_known(life: &QueryLife<'_>) -> Result<(), String> {
@@ -101,7 +110,7 @@ fn had_a_quorum(life: &QueryLife<'_>, faults: &[Fault]) -> Result<(), String> {
 }
 
 /// The auditor must find it ended, and if it is done must get the answer again.
-fn ends(life: &QueryLife<'_>) -> Result<(), String> {
+fn ends(ledger: &Ledger<'_>, life: &QueryLife<'_>) -> Result<(), String> {
     let audited = || life.exchanges.iter().filter(|exchange| exchange.client == AUDITOR);
     let end = audited().find_map(|exchange| match &exchange.reply {
         Reply::Query(status) if status.state != State::Running => Some((exchange, status)),
@@ -114,8 +123,10 @@ fn ends(life: &QueryLife<'_>) -> Result<(), String> {
     if status.state != State::Done {
         return require(status.error.is_some(), "it ended with no answer and no error", exchange);
     }
-    let was_read =
-        audited().any(|each| matches!(&each.reply, Reply::Rows(rows) if rows.is_complete()));
+    let was_read = audited().any(|each| {
+        matches!(&each.reply, Reply::Rows(rows) if rows.is_complete())
+            || is_rightly_lost(ledger, life, each)
+    });
     require(
         was_read,
         "its answer could not be read in the audit",
@@ -144,7 +155,7 @@ fn is_answered(life: &QueryLife<'_>, faults: &[Fault]) -> Result<(), String> {
 }
 
 /// Whatever ending anyone saw, everyone sees; and nobody who asks afterwards finds it running.
-fn end_is_final(life: &QueryLife<'_>) -> Result<(), String> {
+fn end_is_final(ledger: &Ledger<'_>, life: &QueryLife<'_>) -> Result<(), String> {
     let Some((ended, end)) = life.end() else { return Ok(()) };
     for (exchange, status) in &life.statuses {
         let agrees =
@@ -162,7 +173,13 @@ fn end_is_final(life: &QueryLife<'_>) -> Result<(), String> {
         life.exchanges.iter().filter(|each| matches!(each.request, Request::Results { .. }));
     readings.filter(|exchange| !exchange.reply.is_open()).try_for_each(|exchange| {
         let problem = format!("it is {:?}, but its stream ended otherwise", end.state);
-        require(exchange.reply.code() == own_code, &problem, exchange)
+        let code = exchange.reply.code();
+        let may_wait = life.is_on_demand() && code == Some("busy");
+        require(
+            code == own_code || may_wait || is_rightly_lost(ledger, life, exchange),
+            &problem,
+            exchange,
+        )
     })
 }
 

@@ -169,6 +169,29 @@ fn refused(code: &str) -> Reply {
 }
 
 #[test]
+fn an_answer_on_demand_is_exact_and_goes_only_with_its_recording() {
+    let on_demand = || {
+        let done = Status { answer: None, is_on_demand: true, ..status("q", State::Done) };
+        Trial::sound()
+            .with(AUDIT_STATUS, Reply::Query(done))
+            .with(LAST_ROWS, rows("5\t7\n9\t1,4\n", Ending::EndOnDemand))
+            .with(AUDIT_ROWS, rows(ANSWER, Ending::EndOnDemand))
+    };
+    on_demand().breaks(&[]);
+    on_demand().with(LAST_ROWS, rows("5\t7\n", Ending::EndOnDemand)).breaks(&[ExactAnswer]);
+    Trial::sound().with(AUDIT_ROWS, rows(ANSWER, Ending::EndOnDemand)).breaks(&[ExactAnswer]);
+
+    on_demand().then(results("q", None), refused("busy")).breaks(&[]);
+    Trial::sound().then(results("q", None), refused("busy")).breaks(&[EndIsFinal]);
+
+    let lose = |trial: Trial| trial.then(results("q", None), refused("answer_lost"));
+    let delete = |trial: Trial| trial.then(Request::Delete { recording: "r".into() }, Reply::Done);
+    lose(delete(on_demand())).breaks(&[]);
+    lose(on_demand()).breaks(&[EndIsFinal]);
+    lose(delete(Trial::sound())).breaks(&[EndIsFinal]);
+}
+
+#[test]
 fn a_row_that_is_missing_repeated_changed_or_later_revised_is_found() {
     Trial::sound().breaks(&[]);
     for text in ["9\t1,4\n", "5\t7\n", ANSWER, "5\t7\n9\t1\n", "5\t7\n9\t1,4\n10\t1\n"] {

@@ -73,6 +73,11 @@ pub struct Shape {
     // Turn it on to check retention under faults (`journal/retention-in-the-manifest.md`).
     #[arg(long)]
     pub retention: bool,
+    /// Store only small answers, so that the others are computed as they are read.
+    // Off by default, since faults then meet few stored answers. `make campaign` turns it on for one
+    // campaign. It chooses a load, so there is no gain to measure (`journal/fault-campaigns.md`).
+    #[arg(long)]
+    pub on_demand: bool,
 }
 
 /// Dropping it stops every process, and removes all but the logs.
@@ -115,6 +120,7 @@ impl Shape {
             // Blocks are chosen by the first summaries, and only while most epochs are still to log.
             (self.blocks, "summaries_per_query = 1000\nepoch_instructions = 2000000\n"),
             (self.retention, &retention),
+            (self.on_demand, "answer_size = 4000\n"),
         ];
         choices.into_iter().filter_map(|(is_chosen, lines)| is_chosen.then_some(lines)).collect()
     }

@@ -258,5 +258,9 @@ fn status(value: &Value) -> Option<Status> {
     let terms = value["query"]["sinks"].as_array().into_iter().flatten();
     let mark = terms.filter_map(first_event).find(|&event| event >= Mark::LEAST).map(Mark);
     let rows_in_reply = value["text"].as_str().map(|text| Digest::of(text.as_bytes()));
-    Some(Status { mark, rows_in_reply, ..Status::deserialize(value).ok()? })
+    let (mut value, is_on_demand) = (value.clone(), value["answer"]["on_demand"] == true);
+    if is_on_demand {
+        value["answer"] = Value::Null;
+    }
+    Some(Status { mark, rows_in_reply, is_on_demand, ..Status::deserialize(value).ok()? })
 }

@@ -7,7 +7,6 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use contrail_query::Observed;
 use contrail_recording::Manifest;
 use contrail_settings::ClientSettings;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
@@ -225,7 +224,7 @@ impl Shell<'_> {
     async fn ask_about(&self, recording: String, run: usize, length: Length) {
         let whole = &self.scene.corpus.runs[run];
         let usual = whole.questions[..whole.usual_questions()].iter().enumerate();
-        let possible = usual.filter(|(_, question)| question.query.observed == Observed::Outputs);
+        let possible = usual.filter(|(_, question)| question.query.has_rows_by_output());
         let with_rows = possible.clone().filter(|(_, one)| !one.answer_at(Some(length)).is_empty());
         let chosen = with_rows.choose(&mut rand::rng()).or(possible.choose(&mut rand::rng()));
         if let Some((question, _)) = chosen {

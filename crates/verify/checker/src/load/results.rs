@@ -28,7 +28,7 @@ enum Format {
 #[serde(rename_all = "lowercase")]
 enum Note {
     Progress(serde::de::IgnoredAny),
-    End { rows: String, bytes: String, sha256: Option<String> },
+    End { rows: String, bytes: String, sha256: Option<String>, on_demand: bool },
     Error(Refusal),
 }
 
@@ -94,7 +94,7 @@ async fn follow_range(
         let reply = connection.read(client, node, query, after, through).await;
         connection.close(reply.clone());
         match &reply {
-            reply if !reply.is_open() => {
+            reply if !reply.is_open() && reply.code() != Some("busy") => {
                 return matches!(reply, Reply::Rows(rows) if rows.is_complete());
             }
             Reply::Rows(Rows { last_sink: Some(sink), .. }) => (after, silences) = (Some(*sink), 0),
@@ -186,10 +186,11 @@ impl Connection<'_> {
         };
         Some(match serde_json::from_slice(note).ok()? {
             Note::Progress(_) => None,
-            Note::End { rows, bytes, sha256: Some(sha256) } => {
+            Note::End { on_demand: true, .. } => Some(Ending::EndOnDemand),
+            Note::End { rows, bytes, sha256: Some(sha256), .. } => {
                 Some(Ending::End(Digest { rows, bytes, sha256 }))
             }
-            Note::End { rows, bytes, sha256: None } => Some(
+            Note::End { rows, bytes, sha256: None, .. } => Some(
                 matches!(self.format, Format::Sets).then_some(Ending::EndOfSets { rows, bytes })?,
             ),
             Note::Error(refusal) => Some(Ending::Error(refusal)),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use contrail_plans::{Choice, Job, Method, PlanStatus, make_plan};
+use contrail_plans::{Choice, Hubs, Job, Method, PlanStatus, make_plan};
 use contrail_scheduler::{
     Admission, Answer, Blob, EpochView, Failure, JobId, Layout, Limits, NodeId, Part, Peer,
     Progress, QueryId, Series, TICK, TaskError,
@@ -46,6 +46,8 @@ struct Reader {
     bytes_read: usize,
     reads_graph: bool,
     awaits_graph: bool,
+    /// Its job, if that has taken the place of the question's for the sake of hubs.
+    moved: Option<Job>,
     /// Like the engine, it then does not look again until it is woken.
     is_waiting: bool,
 }
@@ -312,6 +314,7 @@ impl Cluster {
         if job.reads_graph() && !job.is_one_task() {
             self.canvass_for_wide_reads(node);
         }
+        let moved = matches!(job.hubs, Hubs::Used { .. } | Hubs::Missed).then(|| job.clone());
         (job.layout, job.attempt) = (self.client(query).layout.clone(), self.client(query).attempt);
         // A node that has just crashed is found out when its lease ends, like any other.
         let mut gone = Peer::new(node, Limits::new(1, 1, 0), make_plan);
@@ -322,9 +325,10 @@ impl Cluster {
             admission,
             bytes_read as u64 * TEXT_STRETCH,
         );
-        self.client(query)
-            .readers
-            .insert(id, Reader { node, bytes_read, reads_graph, awaits_graph, is_waiting: true });
+        self.client(query).readers.insert(
+            id,
+            Reader { node, bytes_read, reads_graph, awaits_graph, moved, is_waiting: true },
+        );
         self.wake(node, id);
         self.with_peer(node, |_| ());
         id
@@ -366,11 +370,23 @@ impl Cluster {
         let client = self.client(job.query);
         let Reader { bytes_read, reads_graph, .. } = client.readers[&job];
         let (is_acknowledged, is_rightful) = (client.is_acknowledged, client.job == Some(job));
+        let moved = client.readers[&job].moved.as_ref();
+        if let Some(next) = client.question.job.successor(moved, &failure).filter(|_| !reads_graph)
+        {
+            self.tally.add("moves to hubs", usize::from(next.series.hubs.is_some()));
+            let next = self.start_reader(node, job.query, next, Admission::Granted, bytes_read);
+            self.client(job.query)
+                .job
+                .iter_mut()
+                .filter(|it| **it == job)
+                .for_each(|it| *it = next);
+            return self.release(node, job);
+        }
         let count = |names: &[&str]| names.iter().map(|name| self.tally.count(name)).sum::<u64>();
         let failed_tasks = count(&["fault: a task fails"]);
         let is_excused = match failure {
             Failure::Busy => !is_acknowledged,
-            Failure::Recording(_) | Failure::StoreFull(_) => false,
+            Failure::Recording(_) | Failure::StoreFull(_) | Failure::Redirected(_) => false,
             Failure::NodeAway(_) => self.sick.or(self.frozen).is_some(),
             Failure::Superseded => !is_rightful,
             // Two planners that link one series at once can also delete each other's objects.
@@ -429,6 +445,9 @@ impl Cluster {
                 .add("queries answered by scouts", usize::from(choice == Some(Choice::Scouts)));
             let is_dense = choice == Some(Choice::SummariesForDenseFlow);
             self.tally.add("dense flows answered by summaries", usize::from(is_dense));
+            for hubs in [Choice::SummariesWithHubs, Choice::SummariesForMissedHubs] {
+                self.tally.add(hubs.reason(), usize::from(choice == Some(hubs)));
+            }
             let has_won = choice == Some(Choice::SummariesWonRace);
             self.tally.add("races won by summaries", usize::from(has_won));
             let wait = self.now - self.client(query).submitted_at;

@@ -1,14 +1,19 @@
 //! The linked graphs in the store, and the nodes that wait for them to be linked.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use contrail_graph::{InMemory, read};
-use contrail_plans::{Job, LinkOutcome, Method};
-use contrail_scheduler::{Admission, Answer, JobId, NodeId, Progress, QueryId, Series};
+use contrail_graph::{
+    InMemory,
+    link::stream::{Published, Tip},
+    read,
+};
+use contrail_machine::Span;
+use contrail_plans::{Backlog, Job, LinkOutcome, Method, SAVED_FOLDER};
+use contrail_scheduler::{Admission, Answer, Blob, JobId, NodeId, Progress, QueryId, Series};
 use rand::{Rng, seq::IteratorRandom};
 
 use super::Cluster;
-use crate::Question;
+use crate::{Question, Tally};
 
 /// One series' folder in the store.
 #[derive(Debug, Default)]
@@ -19,10 +24,13 @@ pub(super) struct Graph {
 
 impl Graph {
     /// As in the engine, the first graph stays.
-    pub(super) fn publish(&mut self, outcome: LinkOutcome) {
+    pub(super) fn publish(&mut self, outcome: LinkOutcome, tally: &mut Tally) {
         if matches!(self.state, Some(LinkOutcome::Linked { .. })) {
             return;
         }
+        let saved =
+            self.objects.contents().keys().filter(|it| it.starts_with(SAVED_FOLDER)).count();
+        tally.add("objects that links saved", saved);
         let kept =
             if let LinkOutcome::Linked { objects, .. } = &outcome { &objects[..] } else { &[] };
         self.objects.contents().retain(|name, _| kept.contains(name));
@@ -50,7 +58,8 @@ impl Cluster {
         admission: Admission,
     ) -> QueryId {
         let job = Job::link(question.job.series, self.layout_of(question), bytes_max);
-        self.submit_link(node, question, job, admission)
+        let wave_instructions = job.span().len().div_ceil(self.waves_per_link);
+        self.submit_link(node, question, job.in_waves_of(wave_instructions), admission)
     }
 
     /// The link that `node` starts by itself, once it has answered the question.
@@ -60,13 +69,56 @@ impl Cluster {
         self.submit_link(node, question, job, Admission::Ask)
     }
 
+    /// Has `node` ask for waves that extend the series' graph from its tip over `span`, as a follower does.
+    pub fn submit_backlog(
+        &mut self,
+        node: NodeId,
+        question: &Question,
+        (tip, span): (Tip, Span),
+    ) -> JobId {
+        let (of, folder) = ((question.job.series, self.layout_of(question)), "stream".to_owned());
+        let job = Job::of_backlog(of, span, u64::MAX, Backlog { tip, folder });
+        let job = Arc::new(job.in_waves_of(span.len().div_ceil(self.waves_per_link)).into_spec());
+        let query = QueryId(self.random.random());
+        self.introduce(node, question);
+        let id = self.with_peer(node, |peer| peer.submit(query, job, Admission::Granted, 0));
+        id.expect("the node is alive")
+    }
+
+    /// Waits for the backlog's answer, and deletes what that lists. Queries then read the graph of its tip.
+    pub fn await_backlog(
+        &mut self,
+        node: NodeId,
+        id: JobId,
+        series: Series,
+        limit: Duration,
+    ) -> Tip {
+        let answer = |cluster: &Cluster| cluster.nodes[&node].peer.answer(id);
+        self.run_until(limit, |cluster| answer(cluster) != Ok(Answer::Pending));
+        let answer = answer(self);
+        let Ok(Answer::Parts(parts)) = &answer else { panic!("failure: a backlog: {answer:?}") };
+        let Blob::Inline(text) = &parts[0].text else { panic!("limit: its answer is a file") };
+        let Published { tip, needless } = postcard::from_bytes(text).expect("it is well formed");
+        self.with_peer(node, |peer| peer.release(id));
+        let graph = self.graphs.entry(series).or_default();
+        needless.iter().for_each(|name| _ = graph.objects.contents().remove(name));
+        let root = tip.root().expect("it has a volume");
+        let (manifest, manifest_bytes, objects) = (root.name.clone(), root.len, Vec::new());
+        graph.state =
+            Some(LinkOutcome::Linked { manifest, manifest_bytes, stored_bytes: 0, objects });
+        tip
+    }
+
     fn submit_link(
         &mut self,
         node: NodeId,
         question: &Question,
-        job: Job,
+        mut job: Job,
         admission: Admission,
     ) -> QueryId {
+        if let Method::Link { shards, .. } = &mut job.method {
+            *shards = self.shards_per_link.unwrap_or(*shards);
+        }
         let series = job.series;
         self.introduce(node, question);
         let query = QueryId(

@@ -53,6 +53,10 @@ pub struct Cluster {
     pub sizes: Sizes,
     /// Whether a series is linked once one of its queries has been answered, as on a real node.
     pub links_after_queries: bool,
+    /// A link that is asked for goes in about this many waves.
+    pub waves_per_link: u64,
+    /// It has this many shards, as if its run were longer.
+    pub shards_per_link: Option<usize>,
     /// See [`Job::summary_bytes_max`](contrail_plans::Job). It is for the queries that are submitted from now on.
     pub summary_bytes_per_query: u64,
     /// The memory that each task of a query needs, apart from its replays, if that is more than none.
@@ -260,6 +264,8 @@ impl Cluster {
             tally: Tally::default(),
             sizes: Sizes::default(),
             links_after_queries: false,
+            waves_per_link: 1,
+            shards_per_link: None,
             summary_bytes_per_query: u64::MAX,
             appetites: BTreeMap::new(),
             replay_appetites: BTreeMap::new(),
@@ -623,7 +629,7 @@ fn decision_name(event: &contrail_scheduler::Event) -> &'static str {
         Evicted { .. } => "summaries evicted",
         Preempted { .. } => "tasks preempted",
         WorkerLost { .. } => "workers lost",
-        PlanDecided { what } if what == LINK_SAVES => "links that saved their results",
+        PlanDecided { what } if what.starts_with(LINK_SAVES) => "links that saved their results",
         PlanDecided { what } => {
             [Choice::BlocksForLackOfDisk, Choice::BlocksForSlowHops, Choice::BlocksForSavepoint]
                 .map(Choice::reason)

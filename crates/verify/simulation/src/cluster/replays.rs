@@ -34,6 +34,8 @@ pub(super) struct Replay {
     debt: Duration,
     /// The part of its time that it has waited for the store, and used no CPU.
     pub(super) waited: Duration,
+    /// What that was when it last moved.
+    waited_before: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -94,6 +96,7 @@ impl Cluster {
             has_checkpoint: false,
             debt: Duration::ZERO,
             waited: Duration::ZERO,
+            waited_before: Duration::ZERO,
         };
         let wait = self.next_restore_waits.take_if(|(node, _)| *node == id).map(|(_, wait)| wait);
         (State::Replaying(replay), wait.unwrap_or_default())
@@ -125,8 +128,7 @@ impl Cluster {
             self.read_store(id, series, at, Store::read_events);
             replay.has_checkpoint = self.read_store(id, series, at, Store::read_checkpoint);
             if !replay.has_checkpoint {
-                replay.waited += SLICE;
-                return (State::Replaying(replay), SLICE);
+                return self.await_store(replay);
             }
             self.pace.restore * slowness
         } else if replay.position.phase == Phase::Sealing {
@@ -146,13 +148,24 @@ impl Cluster {
         } else {
             replay.position.phase = Phase::Replaying;
             if !self.read_store(id, series, at, Store::read_events) {
-                replay.waited += SLICE;
-                return (State::Replaying(replay), SLICE);
+                return self.await_store(replay);
             }
             self.advance(&mut replay, series, slowness, bytes_max)
         };
         self.tally.add("core-milliseconds of replay", time.as_millis() as usize);
+        replay.waited_before = replay.waited;
         (State::Replaying(replay), time)
+    }
+
+    fn await_store(&mut self, mut replay: Replay) -> (State, Duration) {
+        replay.waited += SLICE;
+        let patience = self.store.as_ref().and_then(|store| store.patience);
+        if patience.is_some_and(|patience| replay.waited - replay.waited_before > patience) {
+            self.tally.add("fault: a task fails", 1);
+            let failure = Failure::Unavailable("a chunk has not come".into());
+            return (State::Ending(Err(failure.into())), Duration::ZERO);
+        }
+        (State::Replaying(replay), SLICE)
     }
 
     /// Claims the next slice of instructions, and returns how long it takes.
@@ -230,7 +243,7 @@ impl Cluster {
         let disk = &mut self.nodes.get_mut(&id).expect("it is running").disk;
         outputs.extend(disk.seal(
             subject.expect("it has been asked about"),
-            series,
+            &grant.job,
             &cuts,
             bytes_each,
         ));

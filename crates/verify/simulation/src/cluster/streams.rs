@@ -1,26 +1,20 @@
 //! A run that grows and is followed. The courses are the real ones, and the record in etcd is simulated.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use contrail_graph::link::{
-    Layout,
-    stream::{Budget, MergeJob, Publisher, StoredRoot, Tip},
+use bytes::Bytes;
+use contrail_graph::{
+    Volume,
+    link::stream::{Budget, MergeJob, Publisher, StoredRoot, Tip},
 };
 use contrail_machine::{InstructionCount, Span};
-use contrail_plans::stream::{Assignment, Course, Goal, Halt, Means, Merged, Role, Settings};
+use contrail_plans::stream::{Assignment, Chore, Course, Goal, Halt, Means, Merged, Settings};
 use contrail_scheduler::{
     Admission, Answer, Blob, ExecutorId, Failure, JobId, NodeId, Peer, QueryId,
 };
 use rand::Rng;
 
-use super::{
-    Cluster,
-    followers::{Finding, Resident},
-};
+use super::{Cluster, followers::Resident};
 use crate::Question;
 
 #[derive(Debug)]
@@ -39,7 +33,7 @@ pub(super) struct Stream {
     /// When any of those was last heard of.
     tended_at: Option<Duration>,
     is_finished: bool,
-    pub(super) findings: Vec<Finding>,
+    pub(super) findings: Vec<Volume>,
     pub(super) residents: BTreeMap<(NodeId, ExecutorId), Resident>,
 }
 
@@ -50,13 +44,13 @@ pub(super) struct Front {
     /// Of the record that it has found or last written.
     revision: u64,
     pub(super) following: Option<JobId>,
-    preparing: VecDeque<JobId>,
+    wave: Option<JobId>,
     merging: Vec<(JobId, MergeJob)>,
 }
 
 enum News {
     Nothing,
-    Found(Finding),
+    Found(Bytes),
     Ended,
 }
 
@@ -157,7 +151,7 @@ impl Cluster {
                 course: Course::new(stream.tip.clone(), stream.goal, stream.settings),
                 revision: stream.revision,
                 following: None,
-                preparing: VecDeque::new(),
+                wave: None,
                 merging: Vec::new(),
             })
         });
@@ -175,7 +169,7 @@ impl Cluster {
                 stream.fronts.insert(id, front);
             } else {
                 let merging = front.merging.into_iter().map(|(job, _)| job);
-                for job in merging.chain(front.preparing).chain(front.following) {
+                for job in merging.chain(front.wave).chain(front.following) {
                     self.with_peer(id, |peer| peer.release(job));
                 }
             }
@@ -185,7 +179,7 @@ impl Cluster {
             let objects = &self.graphs[&stream.question.job.series].objects;
             self.tally.add("needless objects deleted", stream.needless.len());
             stream.needless.drain(..).for_each(|name| _ = objects.contents().remove(&name));
-            let publisher = Publisher::resume(Layout::default(), stream.tip.clone(), objects);
+            let publisher = Publisher::resume(stream.tip.clone(), objects);
             let needed = Vec::from_iter(publisher.expect("exactness: a tip is damaged").objects());
             let is_whole = needed.iter().all(|name| objects.contents().contains_key(name));
             assert!(is_whole, "exactness: the tip lacks an object");
@@ -210,19 +204,21 @@ impl Cluster {
         stream.is_finished |= stream.goal.is_last && front.course.is_at_rest(self.now);
         self.take_news(id, front, stream)?;
         front.course.judge()?;
+        let cores = self.with_peer(id, |peer| peer.cores_for_query()).ok_or_else(crashed)?;
+        front.course.note_cores(cores);
         if let Some(shift) = front.course.begin_shift(self.now) {
             if let Some(starved) = front.following.take() {
                 self.with_peer(id, |peer| peer.release(starved));
             }
             front.following = Some(self.assign(id, &shift, stream)?);
         }
-        let cores = self.with_peer(id, |peer| peer.cores_for_query()).ok_or_else(crashed)?;
-        if let Some(stretches) = front.course.spread(&stream.question.job.layout.checkpoints, cores)
+        if let Some(wave) = front.course.begin_wave(self.now)
+            && let Some(less_urgent) = front.wave.replace(self.assign(id, &wave, stream)?)
         {
-            front.preparing.push_back(self.assign(id, &stretches, stream)?);
+            self.with_peer(id, |peer| peer.release(less_urgent));
         }
         if let Some(merge) = front.course.begin_merge() {
-            let [Role::Merge(job)] = &merge.roles[..] else { unreachable!("it is a merge") };
+            let Chore::Merge(job) = &merge.chore else { unreachable!("it is a merge") };
             front.merging.push((self.assign(id, &merge, stream)?, job.clone()));
         }
         Ok(())
@@ -230,25 +226,26 @@ impl Cluster {
 
     fn take_news(&mut self, id: NodeId, front: &mut Front, stream: &Stream) -> Result<(), Failure> {
         if let Some(job) = front.following
-            && let News::Ended = self.news_of(id, job, stream)?
+            && let News::Ended = self.news_of(id, job)?
         {
             front.following = None;
             front.course.end_shift();
         }
-        while let Some(&job) = front.preparing.front() {
-            match self.news_of(id, job, stream)? {
-                News::Found(Finding::Stretch(stretch)) => {
-                    self.tally.add("stretches prepared ahead", 1);
-                    front.course.note_stretch(stretch);
-                }
-                News::Ended => _ = front.preparing.pop_front(),
-                _ => break,
-            }
+        if let Some(job) = front.wave
+            && let News::Found(text) = self.news_of(id, job)?
+        {
+            self.with_peer(id, |peer| peer.release(job));
+            self.tally.add("backlogs linked in waves", 1);
+            front
+                .course
+                .note_wave(&text, Duration::ZERO, self.now)
+                .expect("exactness: a tip is malformed");
+            front.wave = None;
         }
         for place in (0..front.merging.len()).rev() {
-            if let News::Found(Finding::Volume(volume)) =
-                self.news_of(id, front.merging[place].0, stream)?
-            {
+            if let News::Found(text) = self.news_of(id, front.merging[place].0)? {
+                let found = u32::from_le_bytes(text[..].try_into().expect("it is one finding"));
+                let volume = stream.findings[found as usize].clone();
                 let (done, job) = front.merging.remove(place);
                 self.with_peer(id, |peer| peer.release(done));
                 self.tally.add("volumes merged", 1);
@@ -259,14 +256,13 @@ impl Cluster {
     }
 
     /// A job that has ended is released.
-    fn news_of(&mut self, id: NodeId, job: JobId, stream: &Stream) -> Result<News, Failure> {
+    fn news_of(&mut self, id: NodeId, job: JobId) -> Result<News, Failure> {
         match self.nodes.get(&id).ok_or_else(crashed)?.peer.answer(job)? {
             Answer::Pending => Ok(News::Nothing),
             Answer::Parts(parts) => {
                 let Blob::Inline(text) = &parts[0].text else { unreachable!("it is short") };
-                let place = u32::from_le_bytes(text[..].try_into().expect("it is one finding"));
                 self.with_peer(id, |peer| peer.take_answer(job, parts[0].end()));
-                Ok(News::Found(stream.findings[place as usize].clone()))
+                Ok(News::Found(text.clone()))
             }
             Answer::Complete => {
                 self.with_peer(id, |peer| peer.release(job));
@@ -282,6 +278,7 @@ impl Cluster {
         stream: &Stream,
     ) -> Result<JobId, Failure> {
         let means = Means { folder: id.to_string(), logger_bytes: LOGGER_BYTES, memory_bytes: 0 };
+        self.introduce(id, &stream.question);
         let job =
             assignment.job(stream.question.job.series, &self.layout_of(&stream.question), &means);
         self.canvass(id, job.series);

@@ -7,10 +7,10 @@ use std::{
 
 use bytes::Bytes;
 use contrail_machine::InstructionCount;
-use contrail_plans::{DueOutputs, Grant, OutputKind, ScoutStep, Work};
+use contrail_plans::{DueOutputs, Grant, OutputKind, ScoutStep, Stage, WaveStep, Work};
 use contrail_scheduler::{
-    Blob, BlobId, Failure, NodeId, Stored, TICK, TaskError, TaskId, policy::SHORT_TRIAL_COST,
-    tuning::PROBE_LASTS,
+    Blob, BlobId, Failure, NodeId, Reads, Stored, TICK, TaskError, TaskId,
+    policy::SHORT_TRIAL_COST, tuning::PROBE_LASTS,
 };
 use contrail_scout::Reason;
 use rand::{Rng, seq::IndexedRandom};
@@ -71,6 +71,14 @@ impl Cluster {
         self.tally.add("scouts", usize::from(grant.task.work.is_scout()));
         self.tally
             .add("passes saved", usize::from(matches!(grant.task.work, Work::SavePass { .. })));
+        let prepares = matches!(grant.task.work, Work::Epochs { stage: Stage::Prepare, .. });
+        self.tally.add("epochs prepared", usize::from(prepares));
+        if let Work::Wave { step, inputs, .. } = &grant.task.work {
+            self.tally.add("ties", usize::from(matches!(step, WaveStep::Tie(_))));
+            let saved = inputs.iter().filter(|blob| matches!(blob, Blob::Saved(..)));
+            self.tally.add("inputs of waves", inputs.len());
+            self.tally.add("inputs of waves from the store", saved.count());
+        }
         let task = grant.id;
         let (state, time) = self.begin_task(id, &grant);
         let running = Running {
@@ -200,13 +208,15 @@ impl Cluster {
         let Some(running) = self.nodes.get(&id).and_then(|node| node.tasks.get(&task)) else {
             return;
         };
-        let (cpu, position) = match &running.state {
-            State::Replaying(replay) => {
-                (running.cpu.saturating_sub(replay.waited), Some(replay.position))
-            }
-            _ => (running.cpu, None),
+        let (blocked, position) = match &running.state {
+            State::Replaying(replay) => (replay.waited, Some(replay.position)),
+            _ => (Duration::ZERO, None),
         };
-        self.with_peer(id, |peer| peer.task_advanced(task, cpu, position));
+        let cpu = running.cpu.saturating_sub(blocked);
+        self.with_peer(id, |peer| {
+            peer.task_read(task, Reads { blocked, ..Reads::default() });
+            peer.task_advanced(task, cpu, position);
+        });
     }
 
     /// As in the engine, a peer learns at each tick what a task has cost so far. A replay reports by itself.
@@ -436,11 +446,17 @@ impl Cluster {
             usize::MAX,
         ) {
             Ok(products) => {
-                let mut due = DueOutputs::of(&grant.task.work);
+                let mut due = DueOutputs::of(&grant.job, &grant.task.work);
                 let are_due = products.outputs.iter().all(|(kind, _)| due.take(*kind));
                 assert!(are_due && due.are_all_made(), "limit: a front would refuse the outputs");
+                let has_loaded =
+                    matches!(grant.task.work, Work::Wave { step: WaveStep::LoadNames, .. });
+                self.tally.add("waves that followed another", usize::from(has_loaded));
                 self.tally.add("graphs published", usize::from(products.link.is_some()));
-                products.link.into_iter().for_each(|outcome| graph.publish(outcome));
+                products
+                    .link
+                    .into_iter()
+                    .for_each(|outcome| graph.publish(outcome, &mut self.tally));
                 State::Emitting(products.outputs.into())
             }
             Err(error) => State::Ending(Err(error)),

@@ -221,7 +221,7 @@ fn a_search_by_time_finds_the_events_that_follow_a_short_step_back() {
     assert!(told.contains("--to reaches that much further"), "{told}");
     let found = program.folder.json(&format!("{search} --json"));
     assert_eq!(found["events"].as_array().unwrap().len(), 1);
-    assert_eq!(earlier.trim(), "3", "a recording with no lead keeps its format");
+    assert_eq!(earlier.trim(), "5", "a new recording has the newest format, even with no lead");
     program.folder.ok("contrail replay rec");
 }
 
@@ -239,4 +239,27 @@ fn an_idle_service_whose_clock_is_set_far_back_ends_one_recording_and_saves_the_
     }
     assert_eq!(service.stop(), Some(0));
     program.folder.ok("contrail replay rec && contrail replay rec/part-2");
+}
+
+#[test]
+fn a_search_by_time_finds_the_first_event_after_a_long_step() {
+    const DAY: i64 = 86_400_000_000_000;
+    let program = Program::build(
+        r#"static void run(void) { for (say("ready");; say("@")) await_the_test(); }"#,
+    );
+    for (change, step, part) in [("+=", DAY, "rec"), ("-=", -DAY, "rec/part-2")] {
+        program.folder.ok("rm -rf back rec");
+        let mut service = program.recorded_with(&SETTABLE_CLOCK.replace("-=", change));
+        service.hear(1);
+        let by_the_hosts_clock = || contrail_api::unix_nanoseconds().saturating_add_signed(step);
+        let from = by_the_hosts_clock();
+        program.folder.write("back", "");
+        service.go_on();
+        service.hear(1);
+        assert_eq!(service.stop(), Some(0));
+        let times = format!("--from {from} --to {}", by_the_hosts_clock());
+        let search = format!("contrail events {part} --outputs --contains @ {times} --json");
+        let found = program.folder.json(&format!("{search} || true"));
+        assert_eq!(found["events"].as_array().unwrap().len(), 1, "{change}");
+    }
 }

@@ -227,33 +227,44 @@ impl QueryStore {
         Ok(self.txn(Txn::new().when([contrail_catalog::exists(recording)])).await?.succeeded())
     }
 
-    /// Some records, the newest first, and whether there are more.
+    /// Some records, the newest first, and the ID after which there are more.
     pub(super) async fn page(
         &self,
-        mut after: Option<QueryId>,
-    ) -> Result<(Vec<(QueryId, Record)>, bool), ApiError> {
-        let (mut records, mut bytes) = (Vec::new(), 0);
-        loop {
-            let start = after.map_or(QUERIES.into(), |id| key(QUERIES, id) + "\0");
-            let range =
-                GetOptions::new().with_range(key(QUERIES, "~")).with_limit(RECORDS_PER_READ as i64);
-            let response = self.etcd.range(&start, range).await.map_err(unavailable)?;
-            for entry in response.kvs() {
-                if records.len() == PAGE_RECORDS || bytes >= PAGE_BYTES {
-                    return Ok((records, true));
+        after: Option<QueryId>,
+        only_running: bool,
+    ) -> Result<(Vec<(QueryId, Record)>, Option<QueryId>), ApiError> {
+        // etcd counts all of a range, whatever its limit. So the IDs come first, and by one read.
+        let keys = GetOptions::new().with_keys_only();
+        let (start, keys) = match only_running {
+            true => (RUNNING.into(), keys.with_prefix()),
+            false => (
+                after.map_or(QUERIES.into(), |id| key(QUERIES, id) + "\0"),
+                keys.with_range(key(QUERIES, "~")).with_limit(PAGE_RECORDS as i64 + 1),
+            ),
+        };
+        let found = self.etcd.range(&start, keys).await.map_err(unavailable)?;
+        let mut ids = Vec::from_iter(found.kvs().iter().flat_map(id_in));
+        ids.retain(|id| after.is_none_or(|after| id.0 > after.0));
+        ids.sort_unstable_by_key(|id| id.0);
+        let (mut records, mut bytes, mut read) = (Vec::new(), 0, 0);
+        for batch in ids[..ids.len().min(PAGE_RECORDS)].chunks(RECORDS_PER_READ) {
+            let gets = Vec::from_iter(batch.iter().map(|&id| TxnOp::get(key(QUERIES, id), None)));
+            let response = self.txn(Txn::new().and_then(gets)).await?;
+            for (&id, found) in batch.iter().zip(response.gets()) {
+                if bytes >= PAGE_BYTES {
+                    return Ok((records, Some(ids[read - 1])));
                 }
+                read += 1;
+                let Some(entry) = found.kvs().first() else { continue };
                 bytes += entry.value().len();
-                let id = *after.insert(id_in(entry)?);
                 match decode(entry) {
                     Ok(record) => records.push((id, record)),
                     // One damaged query must not hide all others. Reading it by its ID gives the error.
                     Err(error) => tracing::error!(%error, "a query is left out of the list"),
                 }
             }
-            if !response.more() {
-                return Ok((records, false));
-            }
         }
+        Ok((records, (read < ids.len()).then(|| ids[read - 1])))
     }
 
     /// Fails for a job whose request began in an earlier era, since a rebuild may not have entered its key yet.

@@ -48,7 +48,7 @@ impl QueryStore {
             return Ok(());
         }
         unless_saved(unpin(id, &others)).await?;
-        Err(unavailable("a length that the flow may need has just gone; ask again"))
+        Err(unavailable("a snapshot of a run that the flow may need has just gone; ask again"))
     }
 
     /// For a recording that a flow has reached. It does nothing once the flow has ended.

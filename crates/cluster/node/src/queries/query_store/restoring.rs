@@ -15,6 +15,7 @@ use super::{
     QuerySnapshot, QueryStore, RECORDS_PER_READ, StoredAnswer, disown, end, is_large, put_answer,
     start,
 };
+use crate::group_commit::{Change, GroupCommit};
 use crate::ledger::{Stage, Summary};
 use crate::metrics::QueryMetrics;
 use crate::queries::record::{Job, Record};
@@ -36,6 +37,9 @@ pub(crate) struct JobEntry {
     /// Its answer's, in base 64.
     index: Option<String>,
     packed_bytes: u64,
+    /// The era of its latest [presence](crate::ledger::Entry::Presence).
+    #[serde(skip)]
+    pub(crate) present_in: Option<Era>,
 }
 
 /// How a query's sinks were divided into ranges.
@@ -63,30 +67,35 @@ pub(crate) async fn lost_jobs(
 }
 
 /// Brings each job up to its furthest entry. Those that have ended will expire in the order of their ends.
-pub(crate) async fn restore_jobs(etcd: &Etcd, mut entries: Vec<JobEntry>) -> Result<(), ApiError> {
-    let query_store = QueryStore::for_restoring(etcd);
+/// Returns the keys of those that are [void](Summary::request), and were left out.
+pub(crate) async fn restore_jobs(
+    etcd: &Etcd,
+    mut entries: Vec<JobEntry>,
+) -> Result<Vec<String>, ApiError> {
+    let (query_store, mut void) = (QueryStore::for_restoring(etcd), Vec::new());
     if !entries.is_empty() {
         tracing::info!(jobs = entries.len(), "entering jobs from the ledger");
     }
     entries.sort_by_cached_key(|entry| (entry.id, Reverse(entry.summary().version)));
     entries.dedup_by_key(|entry| entry.id);
     entries.sort_by_key(JobEntry::place_in_order);
+    let commits = GroupCommit::start(etcd.clone());
     for some in entries.chunks(JOBS_AT_ONCE) {
         let (saved, mut queries) = (query_store.records_of(some).await?, Vec::new());
         for entry in some.iter().filter(|entry| entry.is_ahead_of(&saved)) {
             match entry.record.job {
-                Job::Query(_) => queries.push(query_store.restore(entry)),
+                Job::Query(_) => queries.push(query_store.restore_query(entry, &commits)),
                 // In turn, since one that ends frees its key for the next.
-                Job::Link(_) => query_store.restore(entry).await?,
+                Job::Link(_) => void.extend(query_store.restore(entry).await?),
             }
         }
-        try_join_all(queries).await?;
+        void.extend(try_join_all(queries).await?.into_iter().flatten());
         if !saved.is_empty() {
             let renewals = Vec::from_iter(saved.iter().map(expire_last));
             query_store.txn(Txn::new().and_then(renewals)).await?;
         }
     }
-    Ok(())
+    Ok(void)
 }
 
 /// A job that ended between etcd's loss and its restore is newer than all that came back.
@@ -103,7 +112,7 @@ fn expire_last(saved: &QuerySnapshot) -> TxnOp {
 impl JobEntry {
     pub(super) fn new(id: QueryId, record: &Record, index: &[u8], packed_bytes: u64) -> JobEntry {
         let index = (!index.is_empty()).then(|| BASE64_STANDARD.encode(index));
-        JobEntry { id, record: record.clone(), index, packed_bytes }
+        JobEntry { id, record: record.clone(), index, packed_bytes, present_in: None }
     }
 
     pub(crate) fn key(&self) -> String {
@@ -125,10 +134,11 @@ impl JobEntry {
         }
     }
 
-    /// Many links of one graph have the same key, one after another.
-    fn request(&self) -> Option<(String, Era)> {
+    /// A query's idempotency key, and the latest era that is known to have had the query. Links have none,
+    /// since many links of one graph have the same key, one after another.
+    pub(crate) fn request(&self) -> Option<(String, Era)> {
         let era = self.record.job.question().and(self.record.first_era)?;
-        Some((self.record.idempotency_key.clone(), era))
+        Some((self.record.idempotency_key.clone(), self.present_in.unwrap_or(era)))
     }
 
     fn place_in_order(&self) -> (Stage, u64) {
@@ -206,15 +216,35 @@ impl QueryStore {
         Ok(saved)
     }
 
-    async fn restore(&self, entry: &JobEntry) -> Result<(), ApiError> {
+    /// Like [`QueryStore::restore`]. The usual query, which is small and of which etcd has nothing, shares a commit.
+    async fn restore_query(
+        &self,
+        entry: &JobEntry,
+        commits: &GroupCommit,
+    ) -> Result<Option<String>, ApiError> {
+        if entry.record.across().is_none() {
+            let contested_key = entry.record.idempotency_key.clone();
+            let are_absent = [entry.key(), contested_key.clone()]
+                .map(|key| Compare::version(key, CompareOp::Equal, 0));
+            let txn = Txn::new().when(are_absent).and_then(self.changes_for(entry).await?);
+            let change = Change { txn, contested_key, bytes: encode(entry).len() };
+            if commits.commit(change).await?.is_some() {
+                return Ok(None);
+            }
+        }
+        self.restore(entry).await
+    }
+
+    /// Returns the job's key if it is void.
+    async fn restore(&self, entry: &JobEntry) -> Result<Option<String>, ApiError> {
         for conflicts in 0..CONFLICTS_MAX {
             let revision = match self.read(entry.id).await {
-                Ok(saved) if rank(&saved.record) >= rank(&entry.record) => return Ok(()),
-                Ok(saved) if has_replaced_answer(&saved, entry) => return Ok(()),
+                Ok(saved) if rank(&saved.record) >= rank(&entry.record) => return Ok(None),
+                Ok(saved) if has_replaced_answer(&saved, entry) => return Ok(None),
                 Ok(saved) => saved.record_revision,
                 Err(error) if error.code == ErrorCode::UnknownQuery => 0,
                 // Nothing says whether a damaged record was ahead of the entry.
-                Err(error) if error.code == ErrorCode::Internal => return Ok(()),
+                Err(error) if error.code == ErrorCode::Internal => return Ok(None),
                 Err(error) => return Err(error),
             };
             let mut conditions =
@@ -224,13 +254,13 @@ impl QueryStore {
                 if conflicts == 0 {
                     conditions.push(Compare::version(key, CompareOp::Equal, 0));
                 } else if self.first_era_of_holder(&key).await? > Some(era) {
-                    return Ok(());
+                    return Ok(Some(entry.key()));
                 }
             }
             let restore = Txn::new().when(conditions).and_then(self.changes_for(entry).await?);
             if self.txn(restore).await?.succeeded() {
                 tracing::debug!(query = %entry.id, "entered again what etcd had lost of a job");
-                return Ok(());
+                return Ok(None);
             }
         }
         Err(contended())

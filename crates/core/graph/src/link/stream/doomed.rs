@@ -3,12 +3,13 @@
 use contrail_machine::{InstructionCount, Span};
 use contrail_summary::{BLOCK, Reach, Summary};
 
-use super::written_by;
+use super::{Prepared, written_by};
 use crate::{
     Error,
     coding::{put_varint, take_varint},
     error::ensure,
     link::{
+        Layout,
         shards::{Stretch, put_stretches, take_stretches, without},
         vertices::vertices_among,
     },
@@ -22,6 +23,42 @@ use crate::{
 pub struct Doomed {
     epoch: Span,
     locations: Vec<Stretch>,
+}
+
+/// Holds back the newest epoch until the next has shown which of its values are doomed.
+#[derive(Debug, Default)]
+pub struct Lookahead(Option<Summary>);
+
+/// An epoch that is held back no longer.
+#[derive(Debug)]
+pub struct Released {
+    summary: Summary,
+    doomed: Option<Doomed>,
+}
+
+impl Lookahead {
+    /// Takes the next epoch, and gives the one before.
+    pub fn push(&mut self, summary: Summary) -> Option<Released> {
+        let earlier = self.release();
+        let earlier = earlier.map(|it| Released { doomed: Some(Doomed::by(&summary)), ..it });
+        self.0 = Some(summary);
+        earlier
+    }
+
+    /// For when somebody is waiting for it, or no next epoch will come.
+    pub fn release(&mut self) -> Option<Released> {
+        self.0.take().map(|summary| Released { summary, doomed: None })
+    }
+
+    pub fn holds_epoch(&self) -> bool {
+        self.0.is_some()
+    }
+}
+
+impl Released {
+    pub fn prepare(self, layout: &Layout) -> Result<Prepared, Error> {
+        layout.prepare(&self.summary, self.doomed.as_ref())
+    }
 }
 
 impl Doomed {

@@ -2,23 +2,23 @@
 //!
 //! | step | for each | order | does |
 //! |---|---|---|---|
+//! | [`Follower::log`] | epoch | first to last | replays and logs, and tells the logger which words are clean |
+//! | [`Logged::seal`] | epoch | any | makes its summary |
 //! | [`Layout::prepare`] | epoch | any | keeps what reaches an output, or an exit that is not [`Doomed`] |
 //! | [`Namer::name`] | epoch | first to last | says what the locations that the epoch reads hold, and takes in what it leaves |
 //! | [`Layout::write`] | epoch | any | stores the epoch's segment, and now and then a snapshot of the names |
-//! | [`Publisher::begin_index`] | epoch | first to last | sorts the segment's unions into families |
-//! | [`IndexJob::run`] | epoch | any | stores the segment's index, which makes it a volume |
-//! | [`Publisher::add_indexed`], [`Publisher::publish`] | epoch | first to last | makes the next [`Tip`] |
+//! | [`Publisher::add`], [`Publisher::publish`] | epoch | first to last | makes the next [`Tip`], which answers queries about the epoch |
+//! | [`IndexJob::run`] | some epochs | first to last | stores their indexes, which make those answers quicker |
 //! | [`MergeJob::run`] | eight volumes | any | makes one volume of them |
 //!
-//! The first three are the sharded link's *prune*, *name transfers* and *write segment*, for the case in which
-//! there are no shards, and an epoch's transfer has every entry and every exit. A [`Follower`] logs the
-//! epochs too, and so can tell the logger which words are clean. Any node can resume from a tip,
-//! with [`Namer::resume`] and [`Publisher::resume`]. `docs/internals/streaming.md` says how to schedule it all.
+//! The namer does by itself what a [wave](super::Wave) spreads over shards and placeholders.
+//! Any node can resume from a tip, with [`Namer::resume`] and [`Publisher::resume`].
+//! `docs/internals/streaming.md` says how to schedule it all.
 //!
-//! What passes between the steps is bytes, on the same terms as in the [sharded link](super).
+//! What passes between the steps is bytes, on the same terms as in the [whole module](super).
 
-mod ahead;
 mod doomed;
+mod extend;
 mod follower;
 mod namer;
 mod packing;
@@ -27,25 +27,27 @@ mod snapshot;
 mod tip;
 mod verdicts;
 
-pub use ahead::{StoredEpoch, prepare_ahead};
 use contrail_summary::Summary;
-pub use doomed::Doomed;
-pub use follower::{Epoch, Follower, FollowerSettings, Replay};
+pub use doomed::{Doomed, Lookahead, Released};
+pub use follower::{Epoch, Follower, FollowerSettings, Logged, Naming, Replay};
 pub use namer::{Named, Namer};
 pub use packing::{pack_transfer, unpack_transfer};
-pub use publisher::{IndexJob, MergeJob, Published, Publisher};
+pub use publisher::{IndexJob, Indexed, MergeJob, Published, Publisher};
 use serde::{Deserialize, Serialize};
 pub use tip::{StoredRoot, Tip};
 pub use verdicts::{Budget, Effort, Limits, Pace, Verdict};
 
 use self::snapshot::Snapshot;
+pub(super) use self::snapshot::visit_stored;
 use super::{
     Layout,
     basis::Basis,
     prune::encode_with_digest,
+    pruned::Pruned,
     shards::{Stretch, by_page, without},
+    transfer::Transfer,
 };
-use crate::{Error, Objects, Segment, coding::deserialize};
+use crate::{Error, Objects, Segment};
 
 /// All that the later steps need of a summary.
 #[derive(Clone, Debug)]
@@ -87,9 +89,9 @@ impl Layout {
         objects: &dyn Objects,
     ) -> Result<Written, Error> {
         let Epoch { prepared: Prepared { transfer, pruned }, named } = epoch;
-        let note =
-            self.write_evaluated([transfer, pruned], &named.evaluated, &[], prefix, objects)?;
-        let (basis, segment): (Basis, Segment) = deserialize(&note)?;
+        let (transfer, pruned) = (Transfer::decode(transfer)?, Pruned::decode(pruned)?);
+        let stored = self.write_segment(&transfer, &pruned, &named.evaluated, prefix, objects)?;
+        let (basis, segment) = (named.evaluated.basis, stored.segment);
         let snapshot = named.snapshot.as_ref().map(|snapshot| {
             self.store_snapshot(segment.span.end, snapshot, &format!("{prefix}/names"), objects)
         });

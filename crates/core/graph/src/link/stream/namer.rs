@@ -37,7 +37,7 @@ pub(super) struct LogLength {
 /// What [`Namer::name`] tells [`Layout::write`](crate::link::Layout::write) about an epoch.
 #[derive(Clone, Debug)]
 pub struct Named {
-    pub(super) evaluated: Evaluated<'static>,
+    pub(super) evaluated: Evaluated,
     /// Of the names at the epoch's end, if a snapshot is due.
     pub(super) snapshot: Option<snapshot::Encoded>,
 }

@@ -58,7 +58,7 @@ impl Named {
         let mut bytes = Vec::new();
         put_section(&mut bytes, &serialize(&(basis, first_node, carried.len())));
         put_pieces(&mut bytes, slots.iter().copied());
-        let tainted = (0..).zip(&**carried).filter(|(_, name)| **name != Name::CLEAN);
+        let tainted = (0..).zip(carried).filter(|(_, name)| **name != Name::CLEAN);
         put_pieces(&mut bytes, tainted.map(|(at, &name)| Piece::new(at..at + 1, name, false)));
         if let Some(Encoded { parts, known_regions }) = &self.snapshot {
             put_section(&mut bytes, &serialize(known_regions));
@@ -70,7 +70,7 @@ impl Named {
     pub fn unpack(mut bytes: &[u8]) -> Result<Named, Error> {
         let (basis, first_node, count): (Basis, u64, usize) =
             deserialize(take_section(&mut bytes)?)?;
-        let (slots, mut carried) = (take_pieces(&mut bytes)?.into(), vec![Name::CLEAN; count]);
+        let (slots, mut carried) = (take_pieces(&mut bytes)?, vec![Name::CLEAN; count]);
         take_pieces(&mut bytes)?.iter().for_each(|it| carried[it.start as usize] = it.name);
         let mut snapshot = None;
         if !bytes.is_empty() {
@@ -80,7 +80,7 @@ impl Named {
             }
             snapshot = Some(Encoded { parts, known_regions });
         }
-        let evaluated = Evaluated { basis, first_node, slots, carried: carried.into() };
+        let evaluated = Evaluated { basis, first_node, slots, carried };
         Ok(Named { evaluated, snapshot })
     }
 }

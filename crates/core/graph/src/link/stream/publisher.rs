@@ -1,42 +1,48 @@
-//! Adds written segments to a graph, merges its volumes and lets the oldest go.
+//! Adds written segments to a graph, has them indexed, merges its volumes and lets the oldest go.
 //!
 //! It only ever stores new objects. It says which have become needless, and its caller deletes those
 //! once the new [`Tip`] is saved and no query or job of an earlier one is left.
-
-use std::collections::VecDeque;
 
 use contrail_machine::{InstructionCount, Span};
 use serde::{Deserialize, Serialize};
 
 use super::{StoredRoot, Tip, Written};
 use crate::{
-    Error, Objects, Root, Volume, VolumeEntry, checks,
+    Error, Objects, Root, Segment, Volume, VolumeEntry, checks,
     error::{damaged, ensure},
-    index::{self, Draft, Memory},
-    link::Layout,
+    index::{self, Memory},
+    link::{Layout, threads::on_threads},
+    manifest::Index,
 };
 
 /// After an error it is of no more use, and a new one resumes from the last tip that was saved.
 #[derive(Debug)]
 pub struct Publisher {
-    layout: Layout,
     /// Its root is the one that was last published, and the rest may be newer.
     tip: Tip,
     root: Root,
-    /// Those of the root, and then the drafts of `waiting`.
+    /// Those of the root, and then those that have been added since it was last published. The newest may have no index.
     volumes: Vec<Volume>,
-    waiting: VecDeque<Written>,
-    families: Memory,
+    /// `None` while an [`IndexJob`] has it.
+    families: Option<Memory>,
     needless: Vec<String>,
+    /// What is needless, but may still be read by that job.
+    withheld: Vec<String>,
 }
 
-/// Makes the index of one segment, on any worker.
-#[derive(Debug, Serialize, Deserialize)]
+/// Makes the indexes of some segments, on other threads.
+#[derive(Debug)]
 pub struct IndexJob {
-    finished: Vec<VolumeEntry>,
-    /// The drafts between those and its own.
-    drafts: Vec<Volume>,
-    own: Draft,
+    earlier: Vec<Volume>,
+    segments: Vec<Segment>,
+    families: Memory,
+}
+
+/// What an [`IndexJob`] has made.
+#[derive(Debug)]
+pub struct Indexed {
+    volumes: Vec<Volume>,
+    families: Memory,
 }
 
 /// Makes one volume of several, on any worker.
@@ -46,7 +52,7 @@ pub struct MergeJob {
     pub inputs: Vec<VolumeEntry>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {
     pub tip: Tip,
     /// The names of the objects that earlier tips needed, and this one does not.
@@ -54,61 +60,82 @@ pub struct Published {
 }
 
 impl Publisher {
-    pub fn resume(layout: Layout, tip: Tip, objects: &dyn Objects) -> Result<Publisher, Error> {
+    pub fn resume(tip: Tip, objects: &dyn Objects) -> Result<Publisher, Error> {
         let root = tip.load_root(objects)?;
-        let volumes = root.load_volumes(objects)?;
-        let (waiting, families, needless) = Default::default();
-        Ok(Publisher { layout, tip, root, volumes, waiting, families, needless })
+        let (volumes, families) = (root.load_volumes(objects)?, Some(Memory::default()));
+        Ok(Publisher { tip, root, volumes, families, needless: Vec::new(), withheld: Vec::new() })
     }
 
-    /// With all that has been added since the last tip.
+    /// Just after it has been resumed or published, this is the tip's.
     pub fn root(&self) -> &Root {
         &self.root
     }
 
-    /// Indexes the next segment on this thread, and adds it. The index is stored as `prefix/...`.
-    pub fn add(
-        &mut self,
-        written: Written,
-        prefix: &str,
-        objects: &dyn Objects,
-    ) -> Result<(), Error> {
-        let draft = self.name_families(written, prefix, objects)?;
-        let (earlier, prefix) = (&self.volumes[..self.volumes.len() - 1], format!("{prefix}/b"));
-        let volume = self.layout.complete(earlier, draft, &self.families, &prefix, objects)?;
-        self.add_indexed(volume, objects)
+    /// How many of the newest volumes have no index. Each has one segment, which a forward query must scan.
+    pub fn unindexed(&self) -> usize {
+        self.volumes.iter().rev().take_while(|volume| volume.index.is_absent()).count()
     }
 
-    /// Does only the part of [`Publisher::add`] that must be done in order. The results of the jobs
-    /// go to [`Publisher::add_indexed`], in the same order.
-    pub fn begin_index(
-        &mut self,
-        written: Written,
-        prefix: &str,
-        objects: &dyn Objects,
-    ) -> Result<IndexJob, Error> {
-        let drafts = self.volumes[self.root.volumes.len()..].to_vec();
-        let own = self.name_families(written, prefix, objects)?;
-        Ok(IndexJob { finished: self.root.volumes.clone(), drafts, own })
+    /// Whether the [`IndexJob`] that is under way may read objects that the last tip does not need.
+    pub fn withholds_objects(&self) -> bool {
+        !self.withheld.is_empty()
     }
 
-    pub fn add_indexed(&mut self, volume: Volume, objects: &dyn Objects) -> Result<(), Error> {
-        let draft = self.volumes.get_mut(self.root.volumes.len());
-        let draft = draft.filter(|draft| draft.segments == volume.segments);
-        let Some((draft, written)) = draft.zip(self.waiting.pop_front()) else {
-            return Err(damaged("an index is out of place, or of another attempt"));
-        };
-        self.root.volumes.push(volume.store(objects)?);
-        (*draft, self.tip.digest) = (volume, written.basis.after);
-        let replaced = written.snapshot.and_then(|snapshot| self.tip.snapshot.replace(snapshot));
+    /// Adds the next segment, with no index.
+    pub fn add(&mut self, Written { basis, segment, snapshot }: Written) -> Result<(), Error> {
+        ensure(
+            basis.before == self.tip.digest,
+            "a segment is out of place, or of another attempt",
+        )?;
+        let last = self.volumes.last().and_then(|volume| volume.segments.last());
+        checks::segments(&Vec::from_iter(last.into_iter().chain([&segment]).cloned()))?;
+        let segments = vec![segment];
+        let index = Index::new(&segments, Default::default(), Vec::new());
+        self.volumes.push(Volume { segments, index });
+        self.tip.digest = basis.after;
+        let replaced = snapshot.and_then(|snapshot| self.tip.snapshot.replace(snapshot));
         self.needless.extend(replaced.iter().flat_map(|snapshot| snapshot.folder.names()));
         Ok(())
     }
 
-    /// A merge of volumes from `start` on, if one is due. While a merge is under way, pass its end.
+    /// For up to so many segments, if any lacks an index and no other job is under way.
+    pub fn begin_index(&mut self, most: usize) -> Option<IndexJob> {
+        let (earlier, later) = self.volumes.split_at(self.indexed());
+        let segments = later.iter().take(most).flat_map(|volume| volume.segments.iter().cloned());
+        let segments = Vec::from_iter(segments);
+        let families = self.families.take_if(|_| !segments.is_empty())?;
+        Some(IndexJob { earlier: earlier.to_vec(), segments, families })
+    }
+
+    pub fn add_indexed(&mut self, indexed: Indexed, objects: &dyn Objects) -> Result<(), Error> {
+        for (at, volume) in (self.indexed()..).zip(indexed.volumes) {
+            let old = self.volumes.get_mut(at).filter(|old| old.segments == volume.segments);
+            let old = old.ok_or_else(|| damaged("an index is of another attempt"))?;
+            if let Some(entry) = self.root.volumes.get_mut(at) {
+                self.needless.push(std::mem::replace(entry, volume.store(objects)?).name);
+            }
+            *old = volume;
+        }
+        self.families = Some(indexed.families);
+        self.needless.append(&mut self.withheld);
+        Ok(())
+    }
+
+    /// Indexes all that lacks an index, on this thread, as `prefix/...`.
+    pub fn index(
+        &mut self,
+        layout: Layout,
+        prefix: &str,
+        objects: &dyn Objects,
+    ) -> Result<(), Error> {
+        let Some(job) = self.begin_index(usize::MAX) else { return Ok(()) };
+        self.add_indexed(job.run(layout, 1, prefix, objects)?, objects)
+    }
+
+    /// A merge of published volumes from `start` on, if one is due. While a merge is under way, pass its end.
     /// No merged volume spans more than `most_instructions`, which is so the grain of retention.
     pub fn due_merge(&self, start: InstructionCount, most_instructions: u64) -> Option<MergeJob> {
-        let volumes = &self.root.volumes;
+        let volumes = &self.root.volumes[..self.indexed().min(self.root.volumes.len())];
         let later = &volumes[volumes.partition_point(|volume| volume.span.start < start)..];
         let due = index::due_merge(later, most_instructions)?;
         Some(MergeJob { inputs: later[due].to_vec() })
@@ -134,23 +161,29 @@ impl Publisher {
         ensure(segments.eq(&merged.segments), "a volume is of another merge")?;
         let entries = self.root.volumes.splice(inputs.clone(), [merged.store(objects)?]);
         for (entry, volume) in entries.zip(self.volumes.splice(inputs, [merged])) {
-            self.needless.extend(volume.index_objects().chain([entry.name]));
+            self.withheld.extend(volume.index_objects().chain([entry.name]));
         }
         Ok(())
     }
 
-    /// Lets go of the volumes that end by `moment`, but keeps the newest and those that resuming needs.
+    /// Lets go of the volumes that end by `moment`, but keeps the newest and those that resuming or indexing needs.
     pub fn expire(&mut self, moment: InstructionCount) {
         let moment = moment.min(self.tip.log_start());
         let older = self.root.volumes.split_last().map_or(&[][..], |(_, older)| older);
-        let count = older.partition_point(|volume| volume.span.end <= moment);
+        let count = older.partition_point(|volume| volume.span.end <= moment).min(self.indexed());
         for (entry, volume) in self.root.volumes.drain(..count).zip(self.volumes.drain(..count)) {
-            self.needless.extend(objects_of(&entry, &volume));
+            self.withheld.extend(objects_of(&entry, &volume));
         }
     }
 
     /// Stores the root. Queries see nothing new until the caller has saved the tip.
     pub fn publish(&mut self, objects: &dyn Objects) -> Result<Published, Error> {
+        for volume in &self.volumes[self.root.volumes.len()..] {
+            self.root.volumes.push(volume.store(objects)?);
+        }
+        if self.families.is_some() {
+            self.needless.append(&mut self.withheld);
+        }
         let (name, bytes) = self.root.encode();
         let is_new = self.tip.root.as_ref().is_none_or(|old| old.name != name);
         if is_new && !self.root.volumes.is_empty() {
@@ -172,37 +205,33 @@ impl Publisher {
             .chain(self.tip.root.iter().map(|root| root.name.clone()))
     }
 
-    fn name_families(
-        &mut self,
-        written: Written,
-        prefix: &str,
-        objects: &dyn Objects,
-    ) -> Result<Draft, Error> {
-        let digest = self.waiting.back().map_or(self.tip.digest, |last| last.basis.after);
-        ensure(written.basis.before == digest, "a segment is out of place, or of another attempt")?;
-        let last = self.volumes.last().and_then(|volume| volume.segments.last());
-        checks::segments(&Vec::from_iter(last.into_iter().chain([&written.segment]).cloned()))?;
-        let (segments, prefix) = (vec![written.segment.clone()], format!("{prefix}/d"));
-        let families = &mut self.families;
-        let draft =
-            self.layout.name_families(&self.volumes, segments, families, &prefix, objects)?;
-        self.volumes.push(draft.as_volume().clone());
-        self.waiting.push_back(written);
-        Ok(draft)
+    fn indexed(&self) -> usize {
+        self.volumes.len() - self.unindexed()
     }
 }
 
 impl IndexJob {
-    /// Stores the index as `prefix/...`. No other call may be given the same prefix.
+    /// Stores the indexes as `prefix/...`, on up to so many threads. No other call may be given the same prefix.
     pub fn run(
-        &self,
+        self,
         layout: Layout,
+        threads: usize,
         prefix: &str,
         objects: &dyn Objects,
-    ) -> Result<Volume, Error> {
-        let mut earlier = Root { volumes: self.finished.clone() }.load_volumes(objects)?;
-        earlier.extend_from_slice(&self.drafts);
-        layout.complete(&earlier, self.own.clone(), &Memory::default(), prefix, objects)
+    ) -> Result<Indexed, Error> {
+        let (IndexJob { mut earlier, segments, mut families }, mut drafts) = (self, Vec::new());
+        for segment in segments {
+            let (at, prefix) = (earlier.len(), format!("{prefix}/{}", drafts.len()));
+            let (segments, own) = (vec![segment], format!("{prefix}/d"));
+            let draft = layout.name_families(&earlier, segments, &mut families, &own, objects)?;
+            earlier.push(draft.as_volume().clone());
+            drafts.push((at, draft, format!("{prefix}/b")));
+        }
+        let volumes =
+            on_threads(threads.min(drafts.len()), drafts.into_iter(), |(at, draft, own)| {
+                layout.complete(&earlier[..at], draft, &families, &own, objects)
+            });
+        Ok(Indexed { volumes: volumes.into_iter().collect::<Result<_, _>>()?, families })
     }
 }
 

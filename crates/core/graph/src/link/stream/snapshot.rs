@@ -137,7 +137,7 @@ impl Namer {
 }
 
 /// Shows `visit` the checked bytes of each item in turn, and reads many in one round trip.
-pub(super) fn visit_stored(
+pub(in crate::link) fn visit_stored(
     items: &[(&Folder, Stored)],
     objects: &dyn Objects,
     memory_bytes: usize,

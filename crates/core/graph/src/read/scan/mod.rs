@@ -30,7 +30,13 @@ use super::{
     selection::{BYTES_PER_BATCH_RUN, Identified},
     store::Place,
 };
-use crate::{Error, events::OUTPUTS, keys::Run, manifest::Kind};
+use crate::{
+    Error,
+    events::OUTPUTS,
+    keys::Run,
+    manifest::Kind,
+    records::{Mesh, Records},
+};
 
 /// The transient unions of several segments are read together, up to about this part of a batch's bytes.
 const TRANSIENT_DIVISOR: u64 = 32;
@@ -43,6 +49,9 @@ struct Scan<'r, 'a> {
     floor: u64,
     /// The unions that are still to be read.
     marks: Marks,
+    mesh: Option<Mesh>,
+    /// What the mesh has caught of the next blocks of rows, as far as the survey could keep it.
+    sifted: std::vec::IntoIter<Records>,
     maker: Maker,
     batch: Batch,
     batch_runs_max: usize,
@@ -61,19 +70,21 @@ impl Reader<'_> {
         }
         let blocks = self.selected_blocks(positions)?;
         let places = Vec::from_iter(blocks.iter().map(|block| block.place));
-        let marks = self.survey(&blocks, &places, positions, own.clone())?;
+        let (marks, sifted) = self.survey(&blocks, &places, positions, own.clone())?;
         let batch_runs_max = self.batch_bytes / BYTES_PER_BATCH_RUN;
         let mut scan = Scan {
             positions,
             floor,
             marks,
+            mesh: self.mesh(&own),
+            sifted: sifted.into_iter(),
             maker: Maker::new(self.scan_bytes, batch_runs_max),
             batch: Batch::default(),
             batch_runs_max,
             output: Output::new(out),
             reader: self,
         };
-        let rest = match scan.add_unions(Kind::Lasting, 0..own.end)? {
+        let rest = match scan.add_unions(Kind::Lasting, &scan.reader.history(own))? {
             true => scan.write_rows(&blocks, &places)?,
             false => Some(positions.start),
         };
@@ -95,7 +106,7 @@ impl Scan<'_, '_> {
             }
             let own = first..first + blocks[first..].partition_point(|block| block.segment < end);
             self.maker.forget_transient();
-            if !self.add_unions(Kind::Transient, block.segment..end)? {
+            if !self.add_unions(Kind::Transient, &Vec::from_iter(block.segment..end))? {
                 return Ok(Some(block.heads.start));
             }
             let Reader { store, sinks, .. } = &mut *self.reader;
@@ -116,6 +127,6 @@ impl Scan<'_, '_> {
     }
 
     fn is_a_batch(&self, runs: usize) -> bool {
-        runs > self.batch_runs_max.min(self.reader.sources.batch_runs_max())
+        runs > self.reader.sources.batch_runs_max(self.reader.batch_bytes)
     }
 }

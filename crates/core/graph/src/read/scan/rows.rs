@@ -12,6 +12,9 @@ use crate::{
     records::Records,
 };
 
+/// With more positions than this for each record, most events between the records have no row.
+const SPARSE_POSITIONS: u64 = 128;
+
 /// The rows that have been read and not yet written.
 #[derive(Default)]
 pub(super) struct Batch {
@@ -57,8 +60,13 @@ impl Scan<'_, '_> {
     pub(super) fn write_blocks(&mut self, places: &[Place]) -> Result<Option<u64>, Error> {
         let mut records = Records::default();
         for index in 0..places.len() {
-            self.reader.store.decode_first(&places[index..], &mut records)?;
-            self.select(&records)?;
+            match self.sifted.next() {
+                Some(sifted) => records = sifted,
+                None => self.reader.store.sift_first(&places[index..], self.mesh, &mut records)?,
+            }
+            if records.len() > 0 {
+                self.select(&records)?;
+            }
             let is_last = index + 1 == places.len();
             if (is_last || self.is_a_batch(self.batch.keys.len()))
                 && let Some(rest) = self.write_batch(is_last)?
@@ -74,9 +82,13 @@ impl Scan<'_, '_> {
         let (Batch { rows, keys, selected }, reader) = (&mut self.batch, &mut *self.reader);
         let hull = records.hull().within(self.positions);
         selected.clear();
-        reader
-            .sinks
-            .visit(&mut reader.store, hull, |sinks, event| selected.push((sinks, event)))?;
+        let mut visit = |run| {
+            reader.sinks.visit(&mut reader.store, run, |sinks, event| selected.push((sinks, event)))
+        };
+        match hull.end.saturating_sub(hull.start) > SPARSE_POSITIONS * records.len() as u64 {
+            true => records.heads.iter().try_for_each(|head| visit(head.run().within(hull)))?,
+            false => visit(hull)?,
+        }
         let (sources, floor) = (reader.sources.hull(), self.floor);
         let may_hold_source = |run: Run| {
             run.overlaps(sources) | (run.start >= LISTS) & (number_of(run.end - 1) >= floor)

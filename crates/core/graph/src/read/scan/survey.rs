@@ -31,20 +31,25 @@ struct Step {
 
 impl Reader<'_> {
     /// The unions that may hold a source, and that the selected rows of some blocks reach. Those
-    /// rows lie in the segments `own`.
+    /// rows lie in the segments `own`. It also returns what the mesh caught of the first blocks, so that
+    /// those are decoded only once.
     pub(super) fn survey(
         &mut self,
         blocks: &[RowBlock],
         places: &[Place],
         positions: Run,
         own: Range<usize>,
-    ) -> Result<Marks, Error> {
+    ) -> Result<(Marks, Vec<Records>), Error> {
         let floor = self.first_node_with_sources();
         let (mut marks, mut records) = (Marks::from(floor), Records::default());
+        let (mesh, mut sifted, mut room) = (self.mesh(&own), Vec::new(), self.batch_bytes);
+        let history = self.history(own.clone());
         let Reader { store, sinks, .. } = self;
         sinks.prefetch(store, blocks.iter().map(|block| block.heads))?;
         for index in 0..places.len() {
-            store.decode_first(&places[index..], &mut records)?;
+            store.sift_first(&places[index..], mesh, &mut records)?;
+            room = room.saturating_sub(records.bytes());
+            sifted.extend((mesh.is_some() && room > 0).then(|| records.compact_copy()));
             let mut record = 0;
             // Most rows have only inputs, and are skipped by one loop over all runs.
             for run in (0..records.runs.len()).filter(|&run| records.runs[run].start >= LISTS) {
@@ -62,31 +67,29 @@ impl Reader<'_> {
                 }
             }
         }
-        let segments = &store.manifest.segments;
-        let first = segments.partition_point(|segment| segment.nodes.end <= floor);
-        let transient = steps(store, &marks, Kind::Transient, own.clone())?;
+        let transient = steps(store, &marks, Kind::Transient, &Vec::from_iter(own))?;
         spread(store, &transient, &mut marks)?;
-        let lasting = steps(store, &marks, Kind::Lasting, first.min(own.end)..own.end)?;
+        let lasting = steps(store, &marks, Kind::Lasting, &history)?;
         spread(store, &lasting, &mut marks)?;
-        Ok(marks)
+        Ok((marks, sifted))
     }
 }
 
-/// In descending order, the steps for one kind of union in some segments.
+/// In descending order, the steps for one kind of union in some layers.
 fn steps(
     store: &mut Store<'_>,
     marks: &Marks,
     kind: Kind,
-    segments: Range<usize>,
+    layers: &[usize],
 ) -> Result<Vec<Step>, Error> {
     let manifest = store.manifest;
-    let heads = |at: usize| crate::checks::heads_of(&manifest.segments[at], kind);
-    let Some(last) = segments.clone().rfind(|&at| marks.any_within(heads(at))) else {
+    let heads = |at: usize| crate::checks::heads_of(manifest.layer(at), kind);
+    let Some(last) = layers.iter().rposition(|&at| marks.any_within(heads(at))) else {
         return Ok(Vec::new());
     };
     let (mut steps, mut tables) = (Vec::new(), Vec::new());
-    for segment in segments.start..=last {
-        match manifest.segments[segment].skeleton {
+    for &segment in &layers[..=last] {
+        match manifest.layer(segment).skeleton {
             // Only its own segment refers to a transient union.
             _ if kind == Kind::Transient && !marks.any_within(heads(segment)) => {}
             Skeleton::Empty if kind == Kind::Lasting => {}

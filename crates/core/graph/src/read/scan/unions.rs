@@ -1,8 +1,6 @@
 //! Reads the marked unions into the [`History`](super::history::History), in ascending order and a
 //! batch at a time.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 
 use super::Scan;
@@ -46,16 +44,16 @@ struct Batch {
 }
 
 impl Scan<'_, '_> {
-    /// Adds the marked unions of one kind in some segments. Returns false if they do not fit.
-    pub(super) fn add_unions(&mut self, kind: Kind, segments: Range<usize>) -> Result<bool, Error> {
-        let Plan { steps, places, lists } = self.plan(kind, segments)?;
+    /// Adds the marked unions of one kind in some layers. Returns false if they do not fit.
+    pub(super) fn add_unions(&mut self, kind: Kind, layers: &[usize]) -> Result<bool, Error> {
+        let Plan { steps, places, lists } = self.plan(kind, layers)?;
         let (mut block, mut batch) = (Records::default(), Batch::default());
         // What is left of the last skeleton, whose current block is `bones`.
         let (mut skeleton, mut bones, mut unread) = (None, Records::default(), Bytes::new());
         for (index, step) in steps.iter().enumerate() {
             let (store, places) = (&mut self.reader.store, &places[step.place..]);
             if !step.is_skeleton {
-                store.decode_first(places, &mut block)?;
+                store.sift_first(places, self.mesh, &mut block)?;
                 self.add_to_batch(&block, step.heads, &mut batch);
             } else {
                 if skeleton.replace(places[0].stored) != Some(places[0].stored) {
@@ -84,17 +82,17 @@ impl Scan<'_, '_> {
         Ok(true)
     }
 
-    fn plan(&mut self, kind: Kind, segments: Range<usize>) -> Result<Plan, Error> {
+    fn plan(&mut self, kind: Kind, layers: &[usize]) -> Result<Plan, Error> {
         let (Scan { reader, marks, .. }, mut plan) = (self, Plan::default());
         let (store, sources) = (&mut reader.store, &reader.sources);
         let manifest = store.manifest;
-        let is_marked =
-            |&at: &usize| marks.any_within(checks::heads_of(&manifest.segments[at], kind));
-        let segments = Vec::from_iter(segments.filter(is_marked));
+        let is_marked = |&at: &usize| marks.any_within(checks::heads_of(manifest.layer(at), kind));
+        let segments = Vec::from_iter(layers.iter().copied().filter(is_marked));
         let tables = |segment| [kind, Kind::Lists].map(|kind| Table::Records { kind, segment });
         let mut wanted = Vec::new();
         for &segment in &segments {
-            wanted.extend(tables(segment).into_iter().chain(sources.table(segment)));
+            let events = (segment < manifest.segments.len()).then(|| sources.table(segment));
+            wanted.extend(tables(segment).into_iter().chain(events.flatten()));
         }
         for &segment in &segments {
             let [own, of_lists] = tables(segment);
@@ -111,7 +109,7 @@ impl Scan<'_, '_> {
                 let needed = lists.iter().filter(|list| block.cover.overlaps(list.heads));
                 let needed = Vec::from_iter(needed.map(|block| list(block).1));
                 let is_bare = kind == Kind::Lasting && needed.is_empty() && !has_source(&block);
-                let (place, is_skeleton) = match manifest.segments[segment].skeleton {
+                let (place, is_skeleton) = match manifest.layer(segment).skeleton {
                     Skeleton::Empty if is_bare => continue,
                     Skeleton::Stored(stored) if is_bare => {
                         (Place::in_segment(segment, stored), true)
@@ -203,7 +201,7 @@ impl Scan<'_, '_> {
         let runs = &mut batch.unions.runs;
         let (mut block, mut starts) = (Records::default(), Vec::new());
         for index in 0..places.len() {
-            store.decode_first(&places[index..], &mut block)?;
+            store.sift_first(&places[index..], self.mesh, &mut block)?;
             for (head, own) in block.iter().filter(|(head, _)| is_wanted(head.run())) {
                 starts.push((head.start, runs.len()));
                 runs.extend_from_slice(&own[sources.among(own, |run| *run)]);

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use contrail_api::NewToken;
-use contrail_client::Client;
-use contrail_settings::{ClientSettings, Secret};
+use contrail_settings::ClientSettings;
 use tokio::time::sleep;
 
 use super::INSTRUCTIONS;
@@ -56,13 +54,9 @@ impl Site {
             ("answer_size", format!("{answer_size:.0}")),
         ];
         cluster.local()?.restart_with(&settings).await?;
-        let administrator = ClientSettings::load(cluster.client_file())?;
-        let (client, mut users) = (Client::new(&administrator)?, Vec::new());
+        let mut users = Vec::new();
         for user in (0..USERS).map(|number| format!("user-{number}")) {
-            let request =
-                NewToken { user, administrator: false, groups: Vec::new(), valid_seconds: None };
-            let token = Secret::new(client.issue_token(&request).await?.secret);
-            users.push(ClientSettings { token, ..administrator.clone() });
+            users.push(cluster.settings_of(user).await?);
         }
         let usable = usable_cores()?;
         let groups = Vec::from_iter(usable.chunks_exact(cores_per_node).map(<[_]>::to_vec));
