@@ -170,10 +170,16 @@ fn hold_up_users_of(path: &Path) -> File {
     file
 }
 
+/// A folder beside the probe, where programs may run and the probe can be linked. Cargo makes its
+/// own temporary folder only while it compiles, so a kept build may lack that.
+fn folder_for_programs() -> tempfile::TempDir {
+    tempfile::tempdir_in(std::path::Path::new(PROBE).parent().unwrap()).unwrap()
+}
+
 /// Until its program begins, a child has a copy of each of the front's descriptors.
 #[tokio::test]
 async fn a_process_that_stands_still_before_its_program_begins_holds_up_nothing_and_is_killed() {
-    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let folder = folder_for_programs();
     let program = folder.path().join("program");
     // By another process, so that no child of this one has the file open.
     assert!(Command::new("cp").arg("/bin/true").arg(&program).status().unwrap().success());
@@ -196,7 +202,7 @@ async fn a_process_that_stands_still_before_its_program_begins_holds_up_nothing_
 
 #[tokio::test]
 async fn an_executor_starts_from_a_deleted_program_inherits_nothing_and_dies_with_the_front() {
-    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let folder = folder_for_programs();
     let program = folder.path().join("front");
     fs::hard_link(PROBE, &program).unwrap();
     let mut front = Command::new(program).arg("front").stdout(Stdio::piped()).spawn().unwrap();
