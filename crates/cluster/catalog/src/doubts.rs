@@ -16,7 +16,7 @@ use crate::rebuild_job::order_recovery;
 use crate::state::{
     CLOCK_KEY, FOLDERS, FOLDERS_PER_PAGE, GROWTH, LENGTHS, NAMES, REBUILD_KEY, REBUILD_STEPS, put,
 };
-use crate::{Catalog, Error, fence};
+use crate::{Catalog, Error};
 
 /// The beginnings of the catalog's keys that hold JSON. The store of every release can replace them.
 const CHECKED: [&str; 4] = [FOLDERS, NAMES, LENGTHS, CLOCK_KEY];
@@ -40,8 +40,7 @@ impl Catalog {
             _ if is_migrated => {
                 let written = [DISPOSABLE_KEY, ERA_KEY, HORIZON_KEY, REBUILD_KEY, REBUILD_STEPS];
                 let disposable = TxnOp::put(DISPOSABLE_KEY, "", None);
-                let deletions = contrail_etcd::empty(&[&written[..], &fence::KEYS].concat());
-                [deletions, vec![disposable], fence::puts()].concat()
+                [contrail_etcd::empty(&written), vec![disposable]].concat()
             }
             Doubt::MissingMark => Vec::from_iter(self.note_of_lost_identities().await?),
             Doubt::UnreadableCatalog => {

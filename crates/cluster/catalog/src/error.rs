@@ -86,6 +86,11 @@ pub enum Error {
     Unconfirmed,
     #[error("etcd has lost data, and the catalog is being rebuilt from the store: {0}; try again")]
     Rebuilding(String),
+    #[error(
+        "{what} must wait until all nodes are upgraded. {node} still runs an earlier release, or \
+         did in the last ten minutes; try again"
+    )]
+    Upgrading { what: &'static str, node: String },
     #[error("the catalog kept changing under this request; try again")]
     Contended,
     #[error("{key} is unreadable: {problem}")]

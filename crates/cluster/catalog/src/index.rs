@@ -20,7 +20,6 @@ pub struct Index {
     /// Of all their labels.
     weight: u64,
     unreadable: BTreeMap<UploadId, KeyValue>,
-    pub(crate) revision: i64,
 }
 
 /// A claim in the index. Looking at it copies nothing.
@@ -49,15 +48,10 @@ enum Key {
 }
 
 impl Index {
-    pub(crate) fn new(found: Vec<KeyValue>, revision: i64) -> Index {
-        let mut index = Index { revision, ..Index::default() };
+    pub(crate) fn new(found: Vec<KeyValue>) -> Index {
+        let mut index = Index::default();
         found.into_iter().for_each(|entry| index.apply(Change { entry, is_deletion: false }));
         index
-    }
-
-    /// It differs after each change.
-    pub fn revision(&self) -> i64 {
-        self.revision
     }
 
     pub fn claim(&self, folder: UploadId) -> Option<Claim<'_>> {

@@ -56,7 +56,6 @@ mod doubts;
 mod emptying;
 mod error;
 mod expired_ids;
-mod fence;
 mod flow_scopes;
 mod fresh;
 mod growing;
@@ -74,6 +73,7 @@ mod migration;
 mod mirror;
 mod naming;
 mod newcomers;
+mod older_nodes;
 mod past;
 mod quota;
 mod reading;
@@ -158,6 +158,7 @@ pub struct Catalog {
     space: Arc<SpaceTracker>,
     all_folders: Arc<SharedRead<AllFolders>>,
     mirror: Arc<mirror::Mirror>,
+    older_nodes: Arc<older_nodes::OlderNodes>,
     expired_ids: Arc<expired_ids::Reads>,
     chunk_names: ChunkNames,
     check_step: Duration,
@@ -223,6 +224,7 @@ impl Catalog {
             space,
             all_folders: Arc::new(SharedRead::new()),
             mirror: Arc::new(mirror::Mirror::new()),
+            older_nodes: Arc::new(older_nodes::OlderNodes::new()),
             expired_ids: Arc::new(std::array::from_fn(|_| SharedRead::new())),
             chunk_names,
             check_step,

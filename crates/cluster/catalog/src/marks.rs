@@ -190,7 +190,6 @@ impl Catalog {
     /// `None` if another era has begun meanwhile.
     async fn compare_marks_once(&self) -> Result<Option<Mark>, Error> {
         self.act_on_restart().await?;
-        self.take_over_earlier_recovery().await?;
         let stored = self.stored_marks().await?;
         if stored.is_empty() {
             let era = self.etcd.era().await?;

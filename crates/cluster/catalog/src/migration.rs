@@ -4,7 +4,7 @@ use contrail_etcd::{DISPOSABLE_KEY, Era, KeyValue, LOST_KEY, TxnOp, imported_key
 use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::state::{KEPT, PENDING_REVOCATIONS, absent};
-use crate::{ACCOUNTS_PREFIX, Catalog, Error, Revocation, SPELLINGS_PREFIX, fence, layout};
+use crate::{ACCOUNTS_PREFIX, Catalog, Error, Revocation, SPELLINGS_PREFIX, layout};
 
 const KEYS_PER_PAGE: i64 = 1000;
 
@@ -34,7 +34,7 @@ impl Catalog {
         }
         self.store.put(&layout::MIGRATED.into(), PutPayload::new()).await?;
         let notes = [TxnOp::put(DISPOSABLE_KEY, "", None), TxnOp::delete(LOST_KEY, None)];
-        self.change([era.is_current()], [notes.into(), fence::puts()].concat()).await
+        self.change([era.is_current()], notes).await
     }
 
     /// Takes over a backup's revocations, and those of its identities and kept lengths that etcd lacks.

@@ -78,7 +78,7 @@ impl Catalog {
     /// change is taken in meanwhile.
     pub async fn read_index<T>(&self, read: impl FnOnce(&Index) -> T) -> Result<T, Error> {
         let replica = match self.mirror.current() {
-            Some(replica) if replica.catch_up(&self.etcd).await? => replica,
+            Some(replica) if self.is_exact(&replica).await? => replica,
             _ => {
                 let (etcd, current) = (self.etcd.clone(), self.mirror.current.clone());
                 let load = async move {
@@ -93,11 +93,10 @@ impl Catalog {
         Ok(read(&index))
     }
 
-    /// Returns once the index may have changed since it had this [`Index::revision`]. It asks nobody.
-    pub async fn until_index_changes(&self, revision: i64) {
-        if let Some(mut position) = self.mirror.current().map(|replica| replica.position.clone()) {
-            _ = position.wait_for(|position| position.revision != revision).await;
-        }
+    /// A node of 0.4.0 puts no head, so while one serves, each request lists the folders.
+    async fn is_exact(&self, replica: &Replica) -> Result<bool, EtcdError> {
+        let (older, has_all) = tokio::try_join!(self.older_node(), replica.catch_up(&self.etcd))?;
+        Ok(has_all && older.is_none())
     }
 }
 
@@ -109,7 +108,7 @@ impl Replica {
             Err(EtcdError::Refused(_)) => None,
             head => head?,
         };
-        let index = Arc::new(RwLock::new(Index::new(found, revision)));
+        let index = Arc::new(RwLock::new(Index::new(found)));
         let (sender, position) = watch::channel(Position { revision, head });
         let used_at = Arc::new(Mutex::new(Instant::now()));
         let keeper =
@@ -173,7 +172,6 @@ impl Keeper {
                 false => index.apply(change),
             }
         }
-        index.revision = position.revision;
         drop(index);
         self.position.send_replace(position);
         true

@@ -92,13 +92,6 @@ impl Job {
         Job { is_recovery: true, ..Job::new() }
     }
 
-    /// For the [fence](crate::fence).
-    pub(crate) fn endless(obstacle: &str) -> Job {
-        let mut job = Job { id: 0, ..Job::recovery() };
-        job.progress.obstacle = Some(obstacle.into());
-        job
-    }
-
     /// A job that cannot be read may have been a recovery.
     pub(crate) fn decode(found: &KeyValue) -> Job {
         found.json().unwrap_or_else(|_| Job::recovery())

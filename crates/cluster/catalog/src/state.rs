@@ -58,11 +58,11 @@ pub(crate) const REVOCATIONS: &str = "/contrail/catalog/revocations/";
 /// `REVOCATION`: nothing, until the store has it. These lie outside the catalog, so that backups have them.
 pub(crate) const PENDING_REVOCATIONS: &str = "/contrail/pending-revocations/";
 /// The latest [rebuild](crate::rebuild_job).
-pub(crate) const REBUILD_KEY: &str = "/contrail/catalog/rebuild-job";
+pub(crate) const REBUILD_KEY: &str = "/contrail/catalog/rebuild";
 /// `UPLOAD`: what that rebuild found in the step which began with this folder.
 pub(crate) const REBUILD_STEPS: &str = "/contrail/catalog/rebuild-steps/";
 /// Is under the lease of the node that works on the rebuild.
-pub(crate) const REBUILDER_KEY: &str = "/contrail/catalog/rebuild-holder";
+pub(crate) const REBUILDER_KEY: &str = "/contrail/catalog/rebuilder";
 pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
 pub(crate) const CLOCK_KEY: &str = "/contrail/catalog/clock";
 pub(crate) const EVICTOR_KEY: &str = "/contrail/catalog/evictor";

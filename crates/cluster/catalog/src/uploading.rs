@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::fresh::{FRESH_LENGTHS_MAX, enter_as_fresh};
 use crate::growing::OtherManifests;
+use crate::older_nodes::LAST_FORMAT_OF_OLDER_NODES;
 use crate::quota::weight;
 use crate::space::Purpose;
 use crate::state::{FirstLabel, Folder, Seen, Stage, encode, length_key, put, unix_milliseconds};
@@ -305,6 +306,9 @@ impl Catalog {
         role: Role,
     ) -> Result<Entry, Error> {
         let contents = Contents { role, ..Contents::parse(manifest).await? };
+        if contents.manifest.format() > LAST_FORMAT_OF_OLDER_NODES {
+            self.require_upgraded_nodes("a recording of this format").await?;
+        }
         let (is_last, mut is_fresh) = (role == Role::Last, false);
         let admit_and_save = async {
             let folder = self.admit(upload, user).await?;

@@ -1,6 +1,9 @@
 //! Which of Contrail's keys go when etcd is emptied. No key outside `/contrail/` ever does.
 
-use crate::{DISCARD_KEY, DeleteOptions, IMPORT_READY_KEY, IMPORTED_PREFIX, MEMBERS_PREFIX, TxnOp};
+use crate::{
+    DISCARD_KEY, DeleteOptions, IMPORT_READY_KEY, IMPORTED_PREFIX, MEMBERS_PREFIX,
+    RECENT_MEMBERS_PREFIX, TxnOp,
+};
 
 pub(crate) const START: &str = "/contrail/";
 pub(crate) const END: &str = "/contrail0";
@@ -13,9 +16,9 @@ const SPARED: [&str; 13] = [
     DISCARD_KEY,
     // Their holders write them again only when a lease has ended.
     MEMBERS_PREFIX,
-    "/contrail/recent-members/",
+    RECENT_MEMBERS_PREFIX,
     "/contrail/unfit/",
-    "/contrail/catalog/rebuild-holder",
+    "/contrail/catalog/rebuilder",
     // Members that go on differing must not have etcd emptied without a pause.
     "/contrail/inspections/",
     // These are on their way to the store.

@@ -49,6 +49,8 @@ pub use watch::{Change, Watch};
 
 /// Each node has one key under this, held by a lease.
 pub const MEMBERS_PREFIX: &str = "/contrail/members/";
+/// Each node has a record under this that outlasts it by some minutes, by the hash of its name and then that name.
+pub const RECENT_MEMBERS_PREFIX: &str = "/contrail/recent-members/";
 /// Exists once the store has everything that etcd has, so that etcd may be emptied or discarded.
 pub const DISPOSABLE_KEY: &str = "/contrail/disposable";
 /// Asks the supervisors of a bundled etcd for wholly new members. Its value is the reason.

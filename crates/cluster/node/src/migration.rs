@@ -44,6 +44,7 @@ impl Node {
         loop {
             sleep(POLL_INTERVAL).await;
             if self.roster.place_for_duties() == Some(0)
+                && self.storage.catalog.check_etcd().await.is_ok()
                 && let Err(error) = self.migrate_if_due().await
             {
                 tracing::warn!(%error, "cannot copy etcd's data to the store yet");
@@ -55,12 +56,6 @@ impl Node {
     async fn migrate_if_due(&self) -> Result<()> {
         let gets = [IMPORT_READY_KEY, DISPOSABLE_KEY].map(|key| TxnOp::get(key, None));
         let found = reads(&self.etcd.txn(Txn::new().and_then(gets)).await?);
-        if !found[1].is_empty() {
-            self.storage.catalog.shut_out_earlier_releases().await?;
-        }
-        if self.storage.catalog.check_etcd().await.is_err() {
-            return Ok(());
-        }
         match (found[0].first(), found[1].first()) {
             (Some(ready), _) => self.import_backup(ready).await,
             (None, None) => self.migrate().await,

@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 
 use contrail_api::NodeView;
 use contrail_etcd::{
-    Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, MEMBERS_PREFIX, Txn, TxnOp, TxnResponse,
-    reads,
+    Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, MEMBERS_PREFIX, RECENT_MEMBERS_PREFIX, Txn,
+    TxnOp, TxnResponse, reads,
 };
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
@@ -30,8 +30,6 @@ use crate::{Peer, PeerId, VERSION};
 
 /// An unfit member has a key under this too, held by the same lease.
 const UNFIT_PREFIX: &str = "/contrail/unfit/";
-/// Below this are the records, by the hash of the node's name and then that name, so in the same buckets as the members.
-const RECORDS_PREFIX: &str = "/contrail/recent-members/";
 /// Time for a machine to boot. A record outlasts its node by at least three quarters of this.
 const RECORD_LIFE: Duration = Duration::from_secs(600);
 /// For how long a member stays on the list after its death.
@@ -47,8 +45,6 @@ const PLACE_CHECK_PAUSE_PER_MEMBER: Duration = Duration::from_millis(250);
 const PLACE_CHECK_PAUSE_MIN: Duration = Duration::from_secs(1);
 /// Within etcd's limit on the operations of a transaction. Beyond it the whole list is read.
 const BUCKETS_PER_READ_MAX: usize = 126;
-/// A node that checks its place looks for those of earlier releases among so many.
-const FIRST_MEMBERS_READ: i64 = 16;
 const BUCKETS_IN_FIRST_READ: usize = 16;
 /// A read takes this much more than the last one would have needed, so that one usually does.
 const READ_MARGIN: f64 = 1.25;
@@ -109,11 +105,13 @@ struct Listing {
     release: Option<String>,
 }
 
-/// The latest process of one name.
+/// The latest process of one name. Its key begins with that name's hash, so it is in its member's bucket.
 #[derive(Serialize, Deserialize)]
 struct Record {
     member: Member,
     size: MemberSize,
+    /// Nodes before 0.5.0 do not say. The catalog tells them apart by that.
+    release: Option<String>,
 }
 
 struct Bucket {
@@ -234,7 +232,7 @@ impl Roster {
 
     /// The nodes that were members in the last ten minutes or so, and are not now. It reads the whole list.
     pub async fn absent(&self) -> Result<Vec<Member>, Error> {
-        let records = self.etcd.list(RECORDS_PREFIX).await?;
+        let records = self.etcd.list(RECENT_MEMBERS_PREFIX).await?;
         let names = BTreeSet::from_iter(self.everyone().await?.into_iter().map(|it| it.view.name));
         let recent = records.iter().filter_map(record).map(|record| record.member);
         Ok(recent.filter(|member| !names.contains(&member.view.name)).collect())
@@ -337,9 +335,10 @@ impl Roster {
         let put = TxnOp::put(key(me.id), value, lease.attach());
         let namesakes = get_prefix(format!("{MEMBERS_PREFIX}{:04x}", me.id.name_hash()));
         let record_lease = Lease::hold(&self.etcd, RECORD_LIFE).await?;
-        let record = Record { member: self.me.clone(), size: *self.size.lock().unwrap() };
+        let size = *self.size.lock().unwrap();
+        let record = Record { member: self.me.clone(), size, release: listing.release };
         let put_record = TxnOp::put(
-            format!("{RECORDS_PREFIX}{:04x}/{}", me.id.name_hash(), view.name),
+            format!("{RECENT_MEMBERS_PREFIX}{:04x}/{}", me.id.name_hash(), view.name),
             serde_json::to_vec(&record).expect("a record is JSON"),
             record_lease.attach(),
         );
@@ -367,17 +366,14 @@ impl Roster {
     async fn check_place(&self, lease: &Lease, is_fit: bool) -> Result<(), Error> {
         let me = self.me.peer.id;
         let (mark, count) = (format!("{UNFIT_PREFIX}{me}"), || GetOptions::new().with_count_only());
-        let first = GetOptions::new().with_range(key(me)).with_limit(FIRST_MEMBERS_READ);
         let gets = [
-            TxnOp::get(MEMBERS_PREFIX, Some(first)),
+            TxnOp::get(MEMBERS_PREFIX, Some(count().with_range(key(me)))),
             TxnOp::get(UNFIT_PREFIX, Some(count().with_range(&*mark))),
             TxnOp::get(&*mark, Some(count())),
         ];
-        let response = self.etcd.txn(Txn::new().and_then(gets)).await?;
-        let [ahead, unfit_ahead, own_marks] = counts(&response);
-        // Those do no duties, and do not know that they are unfit.
-        let passed = outdated(&reads(&response)[0]).count() + if is_fit { unfit_ahead } else { 0 };
-        let for_duties = ahead.saturating_sub(passed);
+        let [ahead, unfit_ahead, own_marks] =
+            counts(&self.etcd.txn(Txn::new().and_then(gets)).await?);
+        let for_duties = if is_fit { ahead.saturating_sub(unfit_ahead) } else { ahead };
         *self.place.lock().unwrap() = Some(Place { among_all: ahead, for_duties });
         let correction = match (is_fit, own_marks) {
             (true, 1) => TxnOp::delete(mark, None),
@@ -399,7 +395,8 @@ impl Roster {
             _ => vec![String::new()],
         };
         let gets = suffixes.iter().flat_map(|suffix| {
-            [MEMBERS_PREFIX, RECORDS_PREFIX].map(|prefix| get_prefix(format!("{prefix}{suffix}")))
+            [MEMBERS_PREFIX, RECENT_MEMBERS_PREFIX]
+                .map(|prefix| get_prefix(format!("{prefix}{suffix}")))
         });
         let (gets, read_at, mut entries) = (Vec::from_iter(gets), Instant::now(), Vec::new());
         for gets in gets.chunks(BUCKETS_PER_READ_MAX) {
@@ -428,7 +425,9 @@ impl Roster {
 
     /// The names of the members that run release 0.3.0 or an earlier one. It reads the whole list.
     pub async fn outdated_members(&self) -> Result<Vec<String>, Error> {
-        Ok(outdated(&self.etcd.list(MEMBERS_PREFIX).await?).map(|it| it.view.name).collect())
+        let entries = self.etcd.list(MEMBERS_PREFIX).await?;
+        let listings = entries.iter().flat_map(|it| serde_json::from_slice::<Listing>(it.value()));
+        Ok(listings.filter(|it| it.release.is_none()).map(|it| it.member.view.name).collect())
     }
 
     fn turnout(&self, buckets: &[u8]) -> Turnout {
@@ -461,11 +460,6 @@ fn counts<const READS: usize>(response: &TxnResponse) -> [usize; READS] {
 
 fn member(entry: &KeyValue) -> Option<Member> {
     serde_json::from_slice(entry.value()).ok()
-}
-
-fn outdated(entries: &[KeyValue]) -> impl Iterator<Item = Member> {
-    let listings = entries.iter().flat_map(|it| serde_json::from_slice::<Listing>(it.value()));
-    listings.filter(|listing| listing.release.is_none()).map(|listing| listing.member)
 }
 
 fn record(entry: &KeyValue) -> Option<Record> {

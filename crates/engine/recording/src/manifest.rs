@@ -194,6 +194,11 @@ impl Manifest {
         self.id
     }
 
+    /// The version of its recording's format.
+    pub fn format(&self) -> u32 {
+        self.version
+    }
+
     pub fn stored(&self) -> &Bytes {
         &self.stored
     }

@@ -76,13 +76,13 @@ async fn a_link_outlasts_a_rebuild_of_the_catalog() {
     let write = async |change| etcd.txn(Txn::new().and_then([change])).await.unwrap();
     let id = site.generate(Guest::Routing, INSTRUCTIONS, 2).await.recording.id();
     // The rebuild stands still, as if its node were paused.
-    write(TxnOp::put("/contrail/catalog/rebuild-holder", "", None)).await;
+    write(TxnOp::put("/contrail/catalog/rebuilder", "", None)).await;
     let link = running_link(&site.client, id).await;
     let claim = site.client.recording(id).await.unwrap().claim;
     crate::rollbacks::damage_folder(&etcd, &claim).await;
     let impatient = site.client.clone().with_retry_timeout(Duration::from_secs(3));
     impatient.recordings().await.unwrap_err();
-    write(TxnOp::delete("/contrail/catalog/rebuild-holder", None)).await;
+    write(TxnOp::delete("/contrail/catalog/rebuilder", None)).await;
     assert_eq!(ended(&site.client, &link).await.state, QueryState::Done);
     whoever_has_joined_a_link_begins_another_if_its_token_is_revoked(&site, id).await;
 }

@@ -10,8 +10,8 @@ use contrail_api::{
 };
 use contrail_client::Client;
 use contrail_etcd::{
-    Compare, CompareOp, DISPOSABLE_KEY, Era, Etcd, IMPORT_READY_KEY, KeyValue, MEMBERS_PREFIX, Txn,
-    TxnOp, imported_key,
+    Compare, CompareOp, DISPOSABLE_KEY, Era, Etcd, IMPORT_READY_KEY, KeyValue, Txn, TxnOp,
+    imported_key,
 };
 use contrail_launcher::testing::TestCluster;
 use object_store::memory::InMemory;
@@ -215,7 +215,7 @@ async fn only_valid_tokens_see_the_clusters_status_during_a_recovery() {
     let tokens = [site.token_for("ann").await, site.token_for("bob").await];
     let [revoked, valid] = tokens.each_ref().map(|it| site.through_as(0, &it.secret));
     // The recovery stands still, as if its node were paused.
-    let rebuilder = TxnOp::put("/contrail/catalog/rebuild-holder", "", None);
+    let rebuilder = TxnOp::put("/contrail/catalog/rebuilder", "", None);
     etcd.txn(Txn::new().and_then([rebuilder])).await.unwrap();
     let snapshot = Snapshot::take(&etcd).await;
     revoke(&site, &tokens[0].token.id).await;
@@ -254,7 +254,7 @@ async fn no_query_is_adopted_and_no_token_is_called_unknown_during_a_recovery() 
     gate.hold("answers");
     let query = site.client.submit(&recording, &large).await.unwrap().id;
     // The recovery stands still, as if its node were paused.
-    let rebuilder = "/contrail/catalog/rebuild-holder";
+    let rebuilder = "/contrail/catalog/rebuilder";
     etcd.txn(Txn::new().and_then([TxnOp::put(rebuilder, "", None)])).await.unwrap();
     let snapshot = Snapshot::take(&etcd).await;
     gate.release();
@@ -407,37 +407,4 @@ async fn a_query_that_etcd_loses_unnoticed_is_never_unknown_and_never_made_twice
     let repeat = submit_with_key(&site.through(1), &body, "after a blackout").await;
     assert_eq!(repeat.unwrap(), repeated);
     assert_eq!(site.through(1).queries(&QueryFilter::default()).await.unwrap().queries.len(), 3);
-}
-
-/// Goes by what such a node reads and writes. `scripts/check-upgrade` starts a real one.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_of_an_earlier_release_always_finds_a_recovery_that_another_node_holds() {
-    let (job_key, holder_key) = ("/contrail/catalog/rebuild", "/contrail/catalog/rebuilder");
-    let site = Site::start(1).await;
-    let etcd = connect_to_etcd(&site).await;
-    let is_shut_out = async || {
-        let Ok(Some(job)) = etcd.get(job_key).await else { return false };
-        let job: serde_json::Value = job.json().unwrap();
-        job["is_recovery"] == true
-            && job["progress"]["is_running"] == true
-            && job["progress"]["obstacle"].as_str().is_some_and(|text| text.contains("upgrade it"))
-            && matches!(etcd.get(holder_key).await, Ok(Some(holder)) if holder.lease() == 0)
-    };
-    await_migration(&etcd).await;
-    assert!(is_shut_out().await);
-
-    // It comes first among the members, and has ended a recovery of its own.
-    let mut listing: serde_json::Value =
-        etcd.list(MEMBERS_PREFIX).await.unwrap()[0].json().unwrap();
-    listing.as_object_mut().unwrap().remove("release").unwrap();
-    listing["peer"]["address"] = "127.0.0.1:0".into();
-    site.etcd_put(&format!("{MEMBERS_PREFIX}0"), &listing.to_string()).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    site.etcd_put(job_key, r#"{"is_recovery":true,"progress":{}}"#).await;
-    eventually("it is shut out again", is_shut_out).await;
-
-    Snapshot::default().restore(&etcd).await;
-    await_migration(&etcd).await;
-    assert!(is_shut_out().await);
-    site.client.recordings().await.unwrap();
 }

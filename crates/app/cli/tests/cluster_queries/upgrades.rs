@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use contrail_api::Warmth;
-use contrail_client::{Client, Piece};
+use contrail_client::{Client, Error, Piece};
+use contrail_etcd::RECENT_MEMBERS_PREFIX;
 use contrail_launcher::testing::TestCluster;
 use contrail_settings::ClientSettings;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::block_in_place;
 
+use crate::access::connect_to_etcd;
 use crate::harness::{
     NodeTask, Site, assert_answer, echo, ended, eventually, shuffle, within_limit,
 };
+use crate::rollbacks::await_migration;
 
 const NODES: u8 = 3;
 
@@ -73,6 +76,42 @@ async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
     assert!(text == expected.as_bytes() && old.is_empty());
     let (client, (query, expected)) = (site.through(0), echo(98));
     assert_answer(&client, &client.submit(&recording, &query).await.unwrap().id, &expected).await;
+}
+
+/// Goes by what a node of 0.4.0 reads and writes. `scripts/check-upgrade` runs real ones.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_shares_rebuilds_with_one_of_0_4_and_saves_no_query_that_it_would_drop() {
+    let (job_key, holder_key) = ("/contrail/catalog/rebuild", "/contrail/catalog/rebuilder");
+    let site = Site::start(1).await;
+    let etcd = connect_to_etcd(&site).await;
+    await_migration(&etcd).await;
+    let recording = site.record_echo(10).await;
+    let impatient = site.client.clone().with_retry_timeout(Duration::ZERO);
+    let is_free = async || matches!(etcd.get(holder_key).await, Ok(None));
+    eventually("the older node finds no recovery that holds it back", is_free).await;
+
+    let record_key = format!("{RECENT_MEMBERS_PREFIX}00ab/worker-7");
+    site.etcd_put(&record_key, "{}").await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (rows, expected) = echo(3);
+    let ends = contrail_query::Query { ends: true, ..rows.clone() };
+    let names_it = async || {
+        let refusal = impatient.submit(&recording, &ends).await.unwrap_err();
+        matches!(refusal, Error::Unreachable(reason) if reason.contains("worker-7"))
+    };
+    eventually("a query for the ends is told to wait for the older node", names_it).await;
+    let id = site.client.submit(&recording, &rows).await.unwrap().id;
+    assert_answer(&site.client, &id, &expected).await;
+    site.etcd_put(&record_key, r#"{"release":"0.5.0"}"#).await;
+    site.client.submit(&recording, &ends).await.unwrap();
+
+    // The older node has begun a recovery, and works on it.
+    site.etcd_put(holder_key, "").await;
+    site.etcd_put(job_key, r#"{"id":1,"is_recovery":true,"progress":{"is_running":true}}"#).await;
+    let waits = async || {
+        impatient.recordings().await.is_err_and(|error| error.to_string().contains("being rebuilt"))
+    };
+    eventually("this node answers nothing meanwhile", waits).await;
 }
 
 /// So a load balancer, which this stands in for, can give it another node.

@@ -19,6 +19,7 @@ mod lone_etcd;
 mod memory;
 mod mending;
 mod names;
+mod older_nodes;
 mod past;
 mod quota;
 mod races;

@@ -506,6 +506,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         Error::TooManyUploads(_) => return ApiError::busy(error, 60),
         Error::NotDurable(_)
         | Error::Reclaiming
+        | Error::Upgrading { .. }
         | Error::Unconfirmed
         | Error::Rebuilding(_)
         | Error::Contended

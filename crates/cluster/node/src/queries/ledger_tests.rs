@@ -647,13 +647,13 @@ async fn a_repeat_that_is_held_up_until_a_rebuild_has_begun_makes_no_second_quer
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_held_up_at_any_step_of_restoring_tokens_revokes_none() {
-    const REBUILD_KEY: &str = "/contrail/catalog/rebuild-job";
+    const REBUILD_KEY: &str = "/contrail/catalog/rebuild";
     let node = Node::of_new_cluster().await;
     let (valid, revoked) = (node.issue("ann").await, node.issue("bob").await);
     node.keeper.tokens.revoke(&revoked.token.id).await.unwrap();
     let other = Node::start(node.cluster.clone(), node.store.clone()).await;
     eventually(async || other.keeper.catalog.check_etcd_now().await.is_ok()).await;
-    node.write(TxnOp::put("/contrail/catalog/rebuild-holder", "", None)).await;
+    node.write(TxnOp::put("/contrail/catalog/rebuilder", "", None)).await;
     for steps in 0.. {
         node.write(TxnOp::put(REBUILD_KEY, "a recovery", None)).await;
         node.write(TxnOp::delete(format!("/contrail/tokens/{}", valid.token.id), None)).await;

@@ -120,6 +120,10 @@ impl Queries {
         slot: Slot<'_>,
     ) -> Result<QueryStatus, NotSaved> {
         self.check_ledger(record)?;
+        if question.query.ends {
+            let upgraded = self.parts.catalog.require_upgraded_nodes("a query for the ends");
+            upgraded.await.map_err(crate::http::recordings::refusal)?;
+        }
         self.recall_workers(question.recording, question.query.policy).await?;
         let mut plan = self.plan(record, question).await?;
         let engine = self.parts.engine.for_user(&record.user);
