@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use contrail_api::{ErrorCode, Follower, Graph, GraphState, POLICY_FOR_PEOPLE};
+use contrail_api::{ErrorCode, Follower, Graph, GraphState};
 use contrail_client::Client;
 use contrail_engine::{Engine, QueryId};
 use contrail_node::describe_graph;
@@ -24,12 +24,12 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:
-  contrail link day.rec")]
+  contrail link day.rec --policy table")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
     /// Build the graph for this policy. `sources`, `sinks`, `explain` and the web page default to
-    /// `table`, and a query file to `data` [default: table]
+    /// `table`, and a query file to `data` [default: data]
     #[arg(long, value_parser = values::policy)]
     policy: Option<Policy>,
     /// Build the graph again, even if it exists or was found too large to keep
@@ -48,14 +48,14 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { target, policy, again, json, resources } = arguments;
-    // Linking a second policy would double the wait.
+    // `docs/spec/cli.md` fixes the default, and linking a second policy would double the wait.
     let policy = policy.unwrap_or_else(|| {
         let rec = target.as_typed();
         say!(
-            "linking under `{POLICY_FOR_PEOPLE}`, for the commands and the page. For query files that \
-             name no policy, run `contrail link {rec} --policy data`"
+            "linking under `data`, for query files. `sources`, `sinks`, `explain` and the page ask \
+             under `table`: for those, run `contrail link {rec} --policy table`"
         );
-        POLICY_FOR_PEOPLE
+        Policy::Data
     });
     let graph = match target.on_cluster().await? {
         Some((client, id)) => {

@@ -29,12 +29,13 @@ fn tasks_of(folder: &Folder, options: &str, expected: &str) -> BTreeSet<String> 
 }
 
 #[test]
-fn a_link_with_no_policy_serves_the_commands() {
+fn a_link_is_under_data_by_default_and_one_under_table_serves_the_commands() {
     let folder = Folder::new();
     folder.ok("contrail generate routing --instructions 1e7 --out rec");
     let ask = "contrail sources rec --output 20 --json --trace trace.json";
     let expected = folder.ok(ask);
-    assert!(folder.ok("contrail link rec --jobs 2").starts_with("table: linked, in "));
+    assert!(folder.ok("contrail link rec --jobs 2").starts_with("data: linked, in "));
+    assert!(folder.ok("contrail link rec --policy table").starts_with("table: linked, in "));
     assert_eq!(folder.ok(ask), expected);
     assert!(folder.ok("cat trace.json").contains("read graph"));
 }
