@@ -43,7 +43,8 @@ pub(crate) enum Format {
     Canonical,
     /// One object, which is closed only once the answer is complete
     Json,
-    /// A table with the columns sink, source_first and source_last
+    /// A table with the columns sink, source_first and source_last. It is safe to open in a spreadsheet
+    #[value(alias = "spreadsheet")]
     Csv,
     /// The same table, for pandas, DuckDB and the like
     Parquet,

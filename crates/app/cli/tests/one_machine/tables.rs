@@ -67,6 +67,7 @@ fn a_spreadsheet_finds_no_formula_or_number_in_a_text_whichever_separator_it_exp
     let folder = with_sum_of(texts.map(Vec::from));
     let table = "contrail query rec --spec all.json --format csv --with-events";
     assert!(folder.ok(table).starts_with("\u{feff}sink,"));
+    assert_eq!(folder.ok(&table.replace("csv", "spreadsheet")), folder.ok(table));
     assert_eq!(
         Vec::from_iter(folder.ok(&format!("{table} | cut -d, -f13 | tail -n +2")).lines()),
         ["=1+1", "4111222233334444", "0171", "Köln", r#"a\u003b=1\t \""@2\r\n-3;4\u003b +5"#]
