@@ -100,7 +100,7 @@ The problems that they describe are still real.
 - [The last known losses around the store](last-losses-of-the-store.md), and [what the store costs a query and a rebuild](cost-of-the-store.md)
 - [A store of many hosts that start at once, or starve](crowded-store.md)
 - [Upgrades, pools, and Ceph without its manager](deploying.md)
-- [Programs of earlier releases](programs-of-earlier-releases.md)
+- [Programs of earlier releases](programs-of-earlier-releases.md), and [serving beside nodes of 0.4.0](rolling-from-0.4.0.md)
 - [Kubernetes, Ray or Slurm](elastic-pools.md)
 - [A company's own etcd and S3](own-services.md)
 
@@ -139,6 +139,7 @@ The problems that they describe are still real.
 
 ## Checks of the promises
 
+- [What the work after 0.4.0 added and weakened](review-of-the-work-after-0.4.0.md)
 - [The checks of the fourth release](checks-of-the-fourth-release.md)
 - [The checks of the fourth design](checks-of-the-fourth-design.md)
 - [The checks of the third design](checks-of-the-third-design.md)

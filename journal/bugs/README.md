@@ -11,3 +11,4 @@ A review of `0bf8981` found L1 to L22, W1 to W14, Q1 to Q23, S1 to S17 and O1 to
 [What the fixes cost](costs.md) has timings against `0bf8981`, below overload and in it.
 
 The bugs of 0.2.0 have [a folder of their own](0.2.0/README.md), since their numbers repeat these. Those of 0.3.0 are in `0.3.0/`, and [the journal's index](../README.md) lists them.
+Those of 0.4.0 are in [`0.4.0/`](0.4.0/README.md).
