@@ -40,6 +40,7 @@ mod spools;
 mod stalls;
 mod starvation;
 mod store_gate;
+mod starved_store;
 mod stored_answers;
 mod strangers;
 mod successors;

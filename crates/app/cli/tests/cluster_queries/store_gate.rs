@@ -1,17 +1,21 @@
-//! A proxy in front of each of the store's gateways, which can hold back the requests for one folder.
+//! A proxy in front of each of the store's gateways, which can hold back the requests for one folder,
+//! or let all requests through one after another.
 //!
 //! A store that is wholly away refuses new queries. One that only holds back `answers` keeps a query running.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use contrail_launcher::testing::TestCluster;
 use contrail_settings::Limits;
+use futures::future::OptionFuture;
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
 use crate::harness::{NodeTask, PROGRAM, Site};
@@ -21,6 +25,16 @@ pub(crate) struct StoreGate {
     bucket: String,
     /// What the first line of a held request has in it.
     held: watch::Sender<Option<String>>,
+    queue: SharedQueue,
+}
+
+/// It is `None` until the store is starved.
+type SharedQueue = Arc<Mutex<Option<Queue>>>;
+
+struct Queue {
+    time_per_request: Duration,
+    free_at: Instant,
+    heads: Vec<String>,
 }
 
 impl Site {
@@ -48,7 +62,7 @@ impl StoreGate {
     pub(crate) fn with_cluster(nodes: u8) -> (TestCluster, StoreGate) {
         let mut cluster = block_in_place(|| TestCluster::light(nodes)).unwrap();
         let bucket = cluster.node_settings(0).unwrap().store.bucket;
-        let gate = StoreGate { bucket, held: watch::Sender::new(None) };
+        let gate = StoreGate { bucket, held: watch::Sender::new(None), queue: Arc::default() };
         let connector = connector(&cluster.client_settings().unwrap().ca_certificate);
         cluster.replace_gateway_urls(|url| gate.listen(url, connector.clone()));
         (cluster, gate)
@@ -63,18 +77,41 @@ impl StoreGate {
         self.held.send_replace(None);
     }
 
+    /// Requests now wait in one queue, as in a store that is short of processors. Each takes its time there,
+    /// even if its sender gives up.
+    pub(crate) fn starve(&self, time_per_request: Duration) {
+        let queue = Queue { time_per_request, free_at: Instant::now(), heads: Vec::new() };
+        *self.queue.lock().unwrap() = Some(queue);
+    }
+
+    /// The first line and the headers of each request since [`StoreGate::starve`].
+    pub(crate) fn queued_requests(&self) -> Vec<String> {
+        self.queue.lock().unwrap().iter().flat_map(|queue| queue.heads.clone()).collect()
+    }
+
     fn listen(&self, gateway_url: &str, connector: TlsConnector) -> String {
         let gateway: SocketAddr = gateway_url.trim_start_matches("https://").parse().unwrap();
         let listener = std::net::TcpListener::bind((gateway.ip(), 0)).unwrap();
         listener.set_nonblocking(true).unwrap();
         let (listener, held) = (TcpListener::from_std(listener).unwrap(), self.held.subscribe());
         let url = format!("http://{}", listener.local_addr().unwrap());
+        let queue = self.queue.clone();
         tokio::spawn(async move {
             while let Ok((node, _)) = listener.accept().await {
-                tokio::spawn(serve(node, gateway, connector.clone(), held.clone()));
+                tokio::spawn(serve(node, gateway, connector.clone(), held.clone(), queue.clone()));
             }
         });
         url
+    }
+}
+
+impl Queue {
+    /// Gives the time at which the request may go on.
+    fn join(&mut self, request: &[u8]) -> Instant {
+        let request = String::from_utf8_lossy(request);
+        self.heads.extend(request.split("\r\n\r\n").next().map(String::from));
+        self.free_at = self.free_at.max(Instant::now()) + self.time_per_request;
+        self.free_at
     }
 }
 
@@ -83,6 +120,7 @@ async fn serve(
     gateway: SocketAddr,
     connector: TlsConnector,
     held: watch::Receiver<Option<String>>,
+    queue: SharedQueue,
 ) -> std::io::Result<()> {
     let plain = TcpStream::connect(gateway).await?;
     plain.set_nodelay(true).and(node.set_nodelay(true))?;
@@ -90,7 +128,7 @@ async fn serve(
     let ((from_node, mut to_node), (mut from_gateway, to_gateway)) =
         (node.split(), tokio::io::split(secured));
     tokio::select! {
-        sent = pass_requests(from_node, to_gateway, held) => sent,
+        sent = pass_requests(from_node, to_gateway, held, queue) => sent,
         received = tokio::io::copy(&mut from_gateway, &mut to_node) => received.map(drop),
     }
 }
@@ -100,6 +138,7 @@ async fn pass_requests(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     mut held: watch::Receiver<Option<String>>,
+    queue: SharedQueue,
 ) -> std::io::Result<()> {
     let mut bytes = Vec::with_capacity(64 << 10);
     while from.read_buf(&mut bytes).await? > 0 {
@@ -113,6 +152,10 @@ async fn pass_requests(
                 _ = async { held.wait_for(may_pass).await.map(drop) } => break,
                 more = from.read_buf(&mut bytes) => if more? == 0 { return Ok(()) },
             }
+        }
+        if first_line.ends_with(" HTTP/1.1\r") {
+            let turn = queue.lock().unwrap().as_mut().map(|queue| queue.join(&bytes));
+            OptionFuture::from(turn.map(sleep_until)).await;
         }
         to.write_all(&bytes).await?;
         to.flush().await?;

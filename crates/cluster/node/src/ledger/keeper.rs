@@ -160,22 +160,16 @@ impl Keeper {
                 survey = Survey::default();
                 continue;
             }
-            let chores = async {
-                if is_due(&mut compare_all_at, FULL_COMPARISON_INTERVAL) {
-                    survey.compared.clear();
-                }
-                if is_due(&mut list_at, LISTING_INTERVAL) {
-                    self.check_new_entries(&mut survey).await?;
-                    self.recover_among(std::mem::take(&mut survey.index.unread_rounds), roster)
-                        .await?;
-                } else if is_due(&mut compact_at, COMPACTION_INTERVAL) {
-                    self.compact(&mut survey).await?;
-                }
-                Ok::<(), ApiError>(())
-            };
-            if let Err(error) = chores.await {
-                tracing::debug!(%error, "cannot look after the ledger now");
+            if Instant::now() >= compare_all_at {
+                survey.compared.clear();
+                compare_all_at = Instant::now() + FULL_COMPARISON_INTERVAL;
             }
+            let look_for_new = async {
+                self.check_new_entries(&mut survey).await?;
+                self.recover_among(std::mem::take(&mut survey.index.unread_rounds), roster).await
+            };
+            run_if_due(&mut list_at, LISTING_INTERVAL, look_for_new).await;
+            run_if_due(&mut compact_at, COMPACTION_INTERVAL, self.compact(&mut survey)).await;
         }
     }
 
@@ -286,11 +280,16 @@ impl Survey {
     }
 }
 
-/// If the time has come, sets the next one.
-fn is_due(at: &mut Instant, interval: Duration) -> bool {
-    let is_due = Instant::now() >= *at;
-    if is_due {
+/// The interval counts from the chore's end, so that a slow store is not kept busy with one chore.
+async fn run_if_due(
+    at: &mut Instant,
+    interval: Duration,
+    chore: impl Future<Output = Result<(), ApiError>>,
+) {
+    if Instant::now() >= *at {
+        if let Err(error) = chore.await {
+            tracing::debug!(%error, "cannot look after the ledger now");
+        }
         *at = Instant::now() + interval;
     }
-    is_due
 }

@@ -1,8 +1,9 @@
 //! The ledger: the store's record of queries, links and tokens, from which etcd can be rebuilt.
 //!
 //! A node first commits a change to etcd, then puts an [`Entry`] for it in the store, and only then tells anybody.
-//! It has one put under way, and the next *round* takes all that came meanwhile, audit entries too. Every few
-//! seconds it merges its rounds into one object, and the [`Keeper`] of the first node merges those in turn.
+//! It has one put under way, and the next *round* takes all that came meanwhile, audit entries too. A slow store
+//! gets fewer and larger rounds ([`pace`]). Every few seconds a node merges its rounds into one object, and the
+//! [`Keeper`] of the first node merges those in turn.
 //!
 //! Entering an entry in etcd again is always harmless: it does nothing if etcd knows as much or more. So no
 //! entry needs to be entered exactly once. An entry leaves the ledger only when a later one replaces it, or
@@ -15,6 +16,7 @@ mod index;
 mod keeper;
 mod misses;
 mod objects;
+mod pace;
 mod rounds;
 mod shares;
 #[cfg(test)]
@@ -39,6 +41,7 @@ pub(crate) use self::keeper::Keeper;
 pub(crate) use self::keeper::Survey;
 use self::misses::Misses;
 use self::objects::{Name, Objects};
+use self::pace::{Pace, REPEATS_MAX};
 use self::rounds::StoredRound;
 use self::shares::Shares;
 use crate::queries::unix_milliseconds;
@@ -46,10 +49,6 @@ use crate::stored::unavailable;
 
 /// Further entries go in another round.
 const ROUND_BYTES: usize = 1 << 20;
-/// A put takes about 15 ms. One that takes this long probably waits for a storage machine that has just
-/// failed, so it is repeated under another name, which other machines may hold. Each repeat waits twice as long.
-const REPEAT_AFTER: Duration = Duration::from_millis(200);
-const PUTS_AT_ONCE_MAX: usize = 5;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a request waits for a store that answers other calls, but does not take the round.
 const STORE_PATIENCE: Duration = Duration::from_secs(8);
@@ -59,6 +58,7 @@ pub(crate) struct Ledger {
     objects: Objects,
     process: PeerId,
     queue: Mutex<Queue>,
+    pace: Mutex<Pace>,
     progress: watch::Sender<Progress>,
     shares: Shares,
     misses: Misses,
@@ -74,7 +74,7 @@ struct Queue {
     newest: Ticket,
     /// Later rounds hold only audit entries that nobody waits for yet.
     due: Ticket,
-    /// When the put that is under way began.
+    /// When the put that is under way began, or the rest after it.
     writing_since: Option<Instant>,
     /// The rounds that are in the store and not merged yet, the oldest first.
     stored: Vec<StoredRound>,
@@ -95,8 +95,8 @@ struct Progress {
 
 impl Ledger {
     pub(crate) fn new(store: Arc<dyn ObjectStore>, process: PeerId) -> Arc<Ledger> {
-        let (queue, progress, shares, misses) = Default::default();
-        Arc::new(Ledger { objects: Objects(store), process, queue, progress, shares, misses })
+        let (queue, pace, progress, shares, misses) = Default::default();
+        Arc::new(Ledger { objects: Objects(store), process, queue, pace, progress, shares, misses })
     }
 
     /// Returns once the store has the entry. After an error the node goes on trying, as for [`Ledger::add`].
@@ -215,33 +215,45 @@ impl Ledger {
     async fn write_rounds(self: Arc<Self>, first: Round) {
         let mut next = Some(first);
         while let Some(Round { ticket, entry_lines, audit_lines }) = next {
-            let names = self.put_round([&entry_lines[..], &audit_lines].concat().into()).await;
-            let mut queue = self.queue.lock().unwrap();
-            queue.stored.push(StoredRound { names, entry_lines: entry_lines.into() });
-            self.progress.send_modify(|progress| progress.stored = ticket);
-            next = queue.take_due();
+            let text = [&entry_lines[..], &audit_lines].concat();
+            let (names, rest) = self.put_round(text.into()).await;
+            {
+                let mut queue = self.queue.lock().unwrap();
+                queue.stored.push(StoredRound { names, entry_lines: entry_lines.into() });
+                queue.writing_since = Some(Instant::now());
+                self.progress.send_modify(|progress| progress.stored = ticket);
+            }
+            if !rest.is_zero() {
+                sleep(rest).await;
+            }
+            next = self.queue.lock().unwrap().take_due();
         }
     }
 
-    /// Returns once some put has succeeded, with the name of each that may have.
-    async fn put_round(&self, text: Bytes) -> Vec<Name> {
-        let put_until_done = async |name: Name| {
+    /// Returns once some put has succeeded, with the name of each that may have, and the rest that is to follow.
+    async fn put_round(&self, text: Bytes) -> (Vec<Name>, Duration) {
+        let put_until_done = async |name: Name, earlier_puts: u32| {
+            let began = Instant::now();
             while let Err(error) = self.objects.put(&name, text.clone()).await {
                 tracing::warn!(%error, "cannot store a round of the ledger yet");
                 sleep(RETRY_PAUSE).await;
             }
+            self.pace.lock().unwrap().note_success(began.elapsed(), earlier_puts)
         };
-        let (mut names, mut puts) = (Vec::new(), FuturesUnordered::new());
-        for repeats in 0..PUTS_AT_ONCE_MAX {
+        let (mut names, mut puts, mut repeats) = (Vec::new(), FuturesUnordered::new(), 0);
+        loop {
             let name = Name::of_round(self.process);
             names.push(name.clone());
-            puts.push(put_until_done(name));
-            if timeout(REPEAT_AFTER * (1 << repeats), puts.next()).await.is_ok() {
-                return names;
+            puts.push(put_until_done(name, repeats));
+            let wait = self.pace.lock().unwrap().wait_before_repeat(repeats);
+            tokio::select! {
+                biased;
+                Some(rest) = puts.next() => return (names, rest),
+                () = sleep(wait), if repeats < REPEATS_MAX => {}
             }
+            self.pace.lock().unwrap().pay_for_repeat();
+            repeats += 1;
         }
-        puts.next().await;
-        names
     }
 }
 

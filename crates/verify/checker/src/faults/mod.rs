@@ -202,11 +202,12 @@ impl Nemesis<'_> {
         let (running, uploads): (Vec<_>, _) =
             (view.running.keys().cloned().collect(), view.uploads_ended);
         drop(view);
-        lab::wait_until("the cluster to serve again", || {
-            let view = self.scene.view();
-            let is_drained = !running.iter().any(|query| view.running.contains_key(query));
-            Ok(is_drained && view.newest_answered > since && view.uploads_ended > uploads)
-        })
+        let mut lacking = Vec::new();
+        let waited = lab::wait_until("the cluster to serve again", || {
+            lacking = self.scene.view().lacks_for_service(&running, since, uploads);
+            Ok(lacking.is_empty())
+        });
+        waited.with_context(|| lacking.join("; "))
     }
 
     /// Waits until the link that is under way has ended, and a new link too.

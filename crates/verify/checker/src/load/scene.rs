@@ -52,6 +52,26 @@ pub(super) struct Saved {
     pub run: usize,
 }
 
+impl View {
+    /// What has yet to happen since a moment at which these queries were `running`, and so many uploads had ended.
+    pub(crate) fn lacks_for_service(
+        &self,
+        running: &[String],
+        since: Seconds,
+        uploads_ended: u64,
+    ) -> Vec<String> {
+        let stuck = running.iter().filter(|query| self.running.contains_key(*query));
+        let mut lacking = Vec::from_iter(stuck.map(|query| format!("query {query} still runs")));
+        if self.newest_answered <= since {
+            lacking.push("no new query has been answered".into());
+        }
+        if self.uploads_ended <= uploads_ended {
+            lacking.push("no upload has ended".into());
+        }
+        lacking
+    }
+}
+
 impl Scene {
     pub(crate) fn new(corpus: Corpus) -> Scene {
         let view = View { edition: rand::random::<u32>().into(), ..View::default() };
