@@ -35,6 +35,11 @@ use crate::{Catalog, Error};
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a node goes by one look. A longer gap between two is time enough to restore etcd.
 pub(crate) const TRUST_FOR: Duration = Duration::from_millis(1500);
+/// Two slow reads in a row lengthen that gap by their own time, up to twice this. A change and a restore need
+/// more calls than that to the same slow etcd, and a comparison at each look would add to the store's load and etcd's.
+const SLOW_READ_MAX: Duration = Duration::from_millis(1500);
+/// While etcd is rebuilt, requests cause a look only so long after the last. Their clients keep asking.
+const LOOK_PAUSE_IN_REBUILD: Duration = Duration::from_millis(100);
 /// After this, a node also looks for a proof that needs no store.
 const STORE_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a request waits at a node that is not sure of etcd.
@@ -65,8 +70,8 @@ pub(crate) struct Trust {
     believed_era: Mutex<(Era, u64)>,
     /// The era in which most members were seen to restart together, until that has been acted on.
     restarted_in: Mutex<Option<Era>>,
-    /// The latest look that etcd answered, with the time at which it began.
-    latest: Mutex<Option<(Instant, Standing)>>,
+    /// The latest look that etcd answered.
+    latest: Mutex<Option<Look>>,
     looks: SharedRead<Result<Standing, contrail_etcd::Error>>,
     /// A comparison that waits for the store.
     comparison: Mutex<Option<AbortOnDropHandle<Mark>>>,
@@ -86,6 +91,13 @@ struct Answer {
     asked_at: Instant,
     era: Era,
     raft_term: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Look {
+    began: Instant,
+    took: Duration,
+    standing: Standing,
 }
 
 #[derive(Clone, Debug)]
@@ -177,9 +189,19 @@ impl Trust {
     }
 
     fn recent_standing(&self) -> Option<Standing> {
-        let latest = self.latest.lock().unwrap().clone();
-        let ((began, standing), continuity) = latest.zip(self.continuity.get())?;
-        (began.elapsed() < TRUST_FOR && !continuity.was_broken_since(began)).then_some(standing)
+        self.look_within(|_| TRUST_FOR).map(|look| look.standing)
+    }
+
+    /// Whether a read that has just ended, and `took` so long, has left no gap after the latest look.
+    fn is_continued_by(&self, took: Duration) -> bool {
+        self.look_within(|look| TRUST_FOR + 2 * took.min(look.took).min(SLOW_READ_MAX)).is_some()
+    }
+
+    /// The latest look, unless it is older than `age_max` or etcd may have restarted since.
+    fn look_within(&self, age_max: impl Fn(&Look) -> Duration) -> Option<Look> {
+        let (latest, continuity) = (self.latest.lock().unwrap().clone()?, self.continuity.get()?);
+        (latest.began.elapsed() < age_max(&latest) && !continuity.was_broken_since(latest.began))
+            .then_some(latest)
     }
 }
 
@@ -189,10 +211,14 @@ impl Catalog {
     pub async fn check_etcd(&self) -> Result<(), Error> {
         // The caller may have read from an etcd that another node has emptied since the last look.
         let is_same_era = self.trust.believed_era.lock().unwrap().1 == self.etcd.era_changes();
-        match self.trust.recent_standing() {
-            Some(Standing::Current) if is_same_era => Ok(()),
-            _ => self.check_etcd_now().await,
+        match self.trust.look_within(|_| TRUST_FOR) {
+            Some(Look { standing: Standing::Current, .. }) if is_same_era => return Ok(()),
+            Some(Look { standing: Standing::Rebuilding(_), began, took }) => {
+                sleep_until(began + took + LOOK_PAUSE_IN_REBUILD).await;
+            }
+            _ => {}
         }
+        self.check_etcd_now().await
     }
 
     /// Whether a recent look has found etcd being rebuilt.
@@ -251,9 +277,11 @@ impl Catalog {
             if let Some(known) = self.trust.known_mark()
                 && let Some(standing) = self.read_standing(&known).await?
                 && (is_confirmed && !continuity.was_broken_since(began)
-                    || self.trust.recent_standing().is_some())
+                    || self.trust.is_continued_by(read_at.elapsed()))
             {
-                *self.trust.latest.lock().unwrap() = Some((read_at, standing.clone()));
+                let look =
+                    Look { began: read_at, took: read_at.elapsed(), standing: standing.clone() };
+                *self.trust.latest.lock().unwrap() = Some(look);
                 return Ok(standing);
             }
             began = Instant::now();
@@ -294,7 +322,7 @@ impl Catalog {
             return None;
         }
         let by_continuity = async {
-            let (last_believed, _) = self.trust.latest.lock().unwrap().clone()?;
+            let last_believed = self.trust.latest.lock().unwrap().as_ref()?.began;
             continuity.until_shown_since(last_believed).await;
             self.trust.known_mark()
         };

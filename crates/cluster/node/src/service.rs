@@ -35,6 +35,10 @@ pub(crate) trait Service: Send + Sync {
         &[]
     }
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
+    /// Whose token this was when the node last knew. It waits for nothing, and so must let no request in.
+    fn last_known_user(&self, _: &Secret) -> Option<String> {
+        None
+    }
     /// Fails while etcd lacks anything that was acknowledged. One machine has no etcd.
     async fn check_etcd(&self, _: EtcdCheck) -> Result<(), ApiError> {
         Ok(())
@@ -233,6 +237,10 @@ impl Service for Node {
             }
         };
         self.unless_etcd_is_lost(check).await
+    }
+
+    fn last_known_user(&self, secret: &Secret) -> Option<String> {
+        self.tokens.last_known_user(secret)
     }
 
     async fn check_etcd(&self, check: EtcdCheck) -> Result<(), ApiError> {

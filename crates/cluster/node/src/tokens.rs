@@ -128,6 +128,20 @@ impl Tokens {
         self.copy_after_pause(now, UNKNOWN_TOKEN_PAUSE).await?.check(&hash)
     }
 
+    /// Goes by the copy, however old. If that is old and lacks the token, it is read again for later callers.
+    pub(crate) fn last_known_user(self: &Arc<Self>, secret: &Secret) -> Option<String> {
+        let copy = self.copy();
+        let token = copy.as_ref().and_then(|copy| copy.check(&secret.hash()).ok());
+        if token.is_none()
+            && copy.is_none_or(|copy| copy.true_at.elapsed() >= TRUST_FOR)
+            && self.refreshing.try_lock().is_ok()
+        {
+            let tokens = self.clone();
+            tokio::spawn(async move { tokens.trusted_copy().await.map(drop) });
+        }
+        token.map(|token| token.user)
+    }
+
     /// Unlike [`Tokens::check`], this sees every change that has been acknowledged.
     pub(crate) async fn check_afresh(&self, secret: &Secret) -> Result<Token, ApiError> {
         self.copy_as_of(Instant::now()).await?.check(&secret.hash())

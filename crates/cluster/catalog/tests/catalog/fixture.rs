@@ -168,12 +168,16 @@ pub(crate) fn assert_renewed(renewed: &Entry, before: &Entry) {
 }
 
 pub(crate) async fn connect(cluster: &TestCluster) -> Etcd {
+    connect_at(&cluster.node_settings(0).unwrap().etcd.endpoints, cluster).await
+}
+
+pub(crate) async fn connect_at(endpoints: &[String], cluster: &TestCluster) -> Etcd {
     let settings = cluster.node_settings(0).unwrap();
     let files = settings.etcd_tls();
     let [authority, certificate, key] =
         [&files.ca, &files.certificate, &files.key].map(|file| std::fs::read(file).unwrap());
     let credentials = Credentials { authority, certificate, key };
-    Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap()
+    Etcd::connect(endpoints, Some(&credentials)).await.unwrap()
 }
 
 impl Fixture {

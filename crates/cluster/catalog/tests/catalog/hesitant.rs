@@ -51,6 +51,7 @@ pub(crate) struct Hesitant {
     pub(crate) unlistable_prefix: Mutex<Option<&'static str>>,
     /// Listings miss every object whose path has this, as they can while it is being replaced.
     pub(crate) unlisted: Mutex<Option<&'static str>>,
+    pub(crate) listings: AtomicUsize,
     pub(crate) at_next_listing: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     /// Removals of an object whose path has this never end.
     pub(crate) unremovable: Mutex<Option<&'static str>>,
@@ -160,6 +161,7 @@ impl ObjectStore for Hesitant {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.listings.fetch_add(1, Ordering::Relaxed);
         if let Some(action) = self.at_next_listing.lock().unwrap().take() {
             action();
         }

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, RequestExt};
 use contrail_api::{ApiError, ErrorCode, IDEMPOTENCY_KEY, Token};
 use contrail_settings::Secret;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::audit::{AuditNote, PendingEntry};
 use super::delivery::Clearance;
@@ -35,8 +35,6 @@ const SMALL_BODY_BYTES: u64 = 64 << 10;
 /// Until the response begins. Only an explanation or a rebuild of the catalog takes minutes.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 const RIGHTS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a request that is refused anyway waits for its token to be looked up.
-const RECOGNITION_TIMEOUT: Duration = Duration::from_millis(20);
 /// All strangers share as one user, whose name no token can have.
 pub(super) const STRANGERS: &str = "all strangers";
 /// All that is left to the user of a query whose recording has been deleted. These read the recording
@@ -284,8 +282,8 @@ async fn identify(
 ) -> Result<Token, ApiError> {
     if needs_sound_etcd && let Err(refusal) = service.check_etcd(EtcdCheck::Recent).await {
         // A stranger's connection is soon cut, and a user who waits out a recovery is no stranger.
-        if let Ok(Ok(token)) = timeout(RECOGNITION_TIMEOUT, service.authenticate(secret)).await {
-            connection.recognise(&token.user, &service.quotas().connections)?;
+        if let Some(user) = service.last_known_user(secret) {
+            connection.recognise(&user, &service.quotas().connections)?;
         }
         return Err(refusal);
     }
