@@ -138,6 +138,19 @@ impl Catalog {
         Ok(findings)
     }
 
+    /// For a [last step](Catalog::keep_rebuilding_with). They replace any that were noted of the same `part`.
+    pub async fn note_rebuild_problems(
+        &self,
+        part: &str,
+        problems: Vec<String>,
+    ) -> Result<(), Error> {
+        if !problems.is_empty() {
+            let step = Step { problems, ..Step::default() };
+            self.change([], [put(format!("{REBUILD_STEPS}{part}"), &step)]).await?;
+        }
+        Ok(())
+    }
+
     /// Works on each rebuild that no other node works on. Never returns.
     pub async fn keep_rebuilding(self) {
         self.keep_rebuilding_with(&|| Box::pin(ready(Ok(())))).await;

@@ -1,12 +1,13 @@
 //! Keeps the ledger small, so that a rebuild has little to read: merges small objects, and drops the entries
 //! that have expired or been replaced. It goes by the store alone, and never asks etcd.
+//! It keeps the sound lines that it cannot read, and leaves a damaged object alone until that has been mended.
 
 use std::collections::{HashMap, HashSet};
 
 use contrail_api::ApiError;
 
-use super::entry::{Entry, Stage, Summary};
-use super::index::{Index, Place, fetch};
+use super::entry::{Content, Stage, Summary, lines_in, push_line};
+use super::index::{Condition, Index, Object, Place};
 use super::objects::{Name, Objects};
 use crate::queries::unix_milliseconds;
 
@@ -40,14 +41,19 @@ pub(super) async fn compact(index: &mut Index, store: &Objects) -> Result<(), Ap
 fn plan(index: &Index) -> Vec<Merge> {
     let (expired, mut kept_in) = (index.expired(), kept_by_object(index));
     let (mut void, mut merges) = (Merge { drops_entries: true, ..Merge::default() }, Vec::new());
-    for (object, lines) in &index.objects {
-        let Some(kept) = kept_in.remove(object) else {
+    for (object, Object { lines, unknown_bytes, condition, .. }) in &index.objects {
+        if matches!(condition, Condition::Damaged(_)) {
+            continue;
+        }
+        let kept = kept_in.remove(object).unwrap_or_default();
+        let bytes = unknown_bytes + kept.iter().map(|place| place.line.bytes).sum::<usize>();
+        if bytes == 0 {
             void.objects.push(object.clone());
             continue;
-        };
-        let bytes: usize = kept.iter().map(|place| place.line.bytes).sum();
+        }
         let is_expired = |summary: &Summary| expired.contains(&*summary.subject);
-        let drops_entries = 2 * bytes <= lines.iter().map(|line| line.bytes).sum()
+        let drops_entries = *condition == Condition::Mended
+            || 2 * bytes <= unknown_bytes + lines.iter().map(|line| line.bytes).sum::<usize>()
             || lines.iter().filter(|line| is_expired(&line.summary)).count()
                 > kept.iter().filter(|place| is_expired(&place.line.summary)).count();
         if bytes >= SMALL_BYTES && !drops_entries {
@@ -71,8 +77,9 @@ fn kept_by_object(index: &Index) -> HashMap<&Name, Vec<Place<'_>>> {
     let is_tombstone = |place: &Place<'_>| place.line.summary.stage == Stage::Tombstone;
     let others = index.places().filter(|place| !is_tombstone(place));
     let subjects = HashSet::<&str>::from_iter(others.map(|place| &*place.line.summary.subject));
+    let is_whole = index.gaps.is_empty() && index.damage().next().is_none();
     let is_needed = |Place { line, .. }: &Place<'_>| {
-        !index.gaps.is_empty()
+        !is_whole
             || subjects.contains(&*line.summary.subject)
             || line.summary.unix_milliseconds + TOMBSTONE_SECONDS * 1000 > unix_milliseconds()
     };
@@ -85,15 +92,26 @@ fn kept_by_object(index: &Index) -> HashMap<&Name, Vec<Place<'_>>> {
 
 impl Merge {
     async fn run(self, index: &mut Index, store: &Objects) -> Result<(), ApiError> {
-        let (entries, has_moved) = fetch(store, self.kept).await?;
-        if has_moved {
-            // Another node is compacting too.
+        let (mut wanted, mut unknown) = (HashSet::<_>::from_iter(self.kept), HashSet::new());
+        let mut text = Vec::new();
+        let copy = |object: &Name, stored: &[u8]| {
+            for (line, content) in lines_in(stored) {
+                let is_kept = match content {
+                    Content::Entry(entry) => wanted.remove(&(object.clone(), entry.summary())),
+                    Content::Unknown => unknown.insert(blake3::hash(line)),
+                    Content::Audit(_) | Content::Damaged => false,
+                };
+                if is_kept {
+                    push_line(&mut text, line);
+                }
+            }
+        };
+        if self.bytes > 0 && !index.read_again(store, self.objects.clone(), copy).await? {
+            // Another node is compacting too, or an object has been damaged since the plan's reading of it.
             return Ok(());
         }
-        if let Some(last) = self.objects.last().filter(|_| !entries.is_empty()) {
-            let (name, text) =
-                (last.successor(), Vec::from_iter(entries.iter().flat_map(Entry::line)));
-            let text = bytes::Bytes::from(text);
+        if let Some(last) = self.objects.last().filter(|_| !text.is_empty()) {
+            let (name, text) = (last.successor(), bytes::Bytes::from(text));
             store.put(&name, text.clone()).await?;
             index.insert(name, &text);
         }

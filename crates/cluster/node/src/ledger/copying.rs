@@ -9,7 +9,7 @@ use super::objects::{Name, Objects};
 use super::{Entry, Ledger, Stage, Summary};
 use crate::stored::unavailable;
 
-const OBJECT_BYTES: usize = 256 << 10;
+pub(super) const OBJECT_BYTES: usize = 256 << 10;
 
 pub(crate) struct BulkCopy<'a> {
     objects: &'a Objects,
@@ -19,7 +19,7 @@ pub(crate) struct BulkCopy<'a> {
 }
 
 /// The highest version in each slot of each subject.
-struct Contents(HashMap<(String, Stage), Vec<u64>>);
+pub(super) struct Contents(HashMap<(String, Stage), Vec<u64>>);
 
 impl Ledger {
     pub(crate) async fn begin_copy(&self) -> Result<BulkCopy<'_>, ApiError> {
@@ -67,13 +67,17 @@ impl Contents {
     async fn read(objects: &Objects) -> Result<Contents, ApiError> {
         let mut index = Index::default();
         index.refresh(objects).await?;
+        Ok(Contents::of(&index))
+    }
+
+    pub(super) fn of(index: &Index) -> Contents {
         let newest = index.newest().map(|place| &place.line.summary);
         let slot = |it: &Summary| ((it.subject.clone(), it.stage.slot()), it.version.clone());
-        Ok(Contents(newest.map(slot).collect()))
+        Contents(newest.map(slot).collect())
     }
 
     /// Whether the ledger knows as much as this entry, or no longer needs it.
-    fn covers(&self, summary: &Summary) -> bool {
+    pub(super) fn covers(&self, summary: &Summary) -> bool {
         let version_in = |slot| self.0.get(&(summary.subject.clone(), slot));
         version_in(summary.stage.slot()) >= Some(&summary.version)
             || version_in(Stage::Tombstone).is_some()

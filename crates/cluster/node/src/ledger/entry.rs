@@ -8,7 +8,7 @@ use crate::queries::{DivisionEntry, JobEntry};
 use crate::stored::encode;
 use crate::tokens::{Demotion, TokenEntry};
 
-const CHECKSUM_DIGITS: usize = 8;
+pub(super) const CHECKSUM_DIGITS: usize = 8;
 
 /// One fact about a *subject*, which is a key in etcd.
 #[derive(Serialize, Deserialize)]
@@ -62,6 +62,15 @@ pub(crate) enum Stage {
     /// This and the next are never entered.
     Presence,
     Tombstone,
+}
+
+/// What a line of an object turns out to be.
+pub(super) enum Content {
+    Entry(Entry),
+    Audit(Box<AuditEntry>),
+    /// It is sound, and so a later release has written it.
+    Unknown,
+    Damaged,
 }
 
 /// A line that only a round has.
@@ -120,16 +129,31 @@ pub(super) fn audit_line(audit: &AuditEntry) -> Vec<u8> {
     line_of(&encode(&AuditLine { audit }))
 }
 
-pub(super) fn audit_entries_in(text: &[u8]) -> impl Iterator<Item = AuditEntry> {
-    sound_lines(text).flat_map(serde_json::from_str).map(|line: AuditLine<_>| line.audit)
+/// Each line of an object, without the line break that begins it. No sound object or line is empty.
+pub(super) fn lines_in(text: &[u8]) -> impl Iterator<Item = (&[u8], Content)> {
+    let content_of = |line| {
+        let Some(body) = sound_body(line) else { return Content::Damaged };
+        let audit = |_| serde_json::from_str(body).map(|it: AuditLine<_>| Content::Audit(it.audit));
+        serde_json::from_str(body).map(Content::Entry).or_else(audit).unwrap_or(Content::Unknown)
+    };
+    let lines = text.strip_prefix(b"\n").unwrap_or(text).split(|&byte| byte == b'\n');
+    lines.map(move |line| (line, content_of(line)))
+}
+
+/// Lines move as bytes, since decoding them would drop the fields that a later release has added.
+pub(super) fn push_line(text: &mut Vec<u8>, line: &[u8]) {
+    text.push(b'\n');
+    text.extend(line);
 }
 
 /// The bodies of the lines that are not damaged.
 pub(crate) fn sound_lines(text: &[u8]) -> impl Iterator<Item = &str> {
-    text.split(|&byte| byte == b'\n').filter_map(|line| {
-        let (sum, body) = str::from_utf8(line).ok()?.split_at_checked(CHECKSUM_DIGITS)?;
-        (checksum(body.as_bytes()) == sum).then_some(body)
-    })
+    text.split(|&byte| byte == b'\n').filter_map(sound_body)
+}
+
+fn sound_body(line: &[u8]) -> Option<&str> {
+    let (sum, body) = str::from_utf8(line).ok()?.split_at_checked(CHECKSUM_DIGITS)?;
+    (checksum(body.as_bytes()) == sum).then_some(body)
 }
 
 fn line_of(body: &[u8]) -> Vec<u8> {

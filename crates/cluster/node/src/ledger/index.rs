@@ -1,12 +1,12 @@
-//! Which entries the ledger's objects hold, and which of those still count. Each object is read once.
+//! Which entries the ledger's objects hold, and which of those still count. A refresh reads only new objects.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use contrail_api::ApiError;
 use contrail_etcd::Era;
 use futures::{StreamExt, stream};
 
-use super::entry::{Entry, Stage, Summary, sound_lines};
+use super::entry::{CHECKSUM_DIGITS, Content, Entry, Stage, Summary, lines_in, push_line};
 use super::objects::{Name, Objects};
 use crate::stored::unavailable;
 
@@ -14,7 +14,7 @@ pub(super) const READS_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Index {
-    pub(super) objects: BTreeMap<Name, Vec<Line>>,
+    pub(super) objects: BTreeMap<Name, Object>,
     /// The listed objects on which the store has failed. Their entries are missing here.
     pub(super) gaps: Vec<Name>,
     /// Entries that expire by this time are void. Only a compaction sets it, by two clocks.
@@ -24,6 +24,26 @@ pub(super) struct Index {
     /// Only for the first listing, since a busy cluster's rounds come and go faster than they can be read.
     reads_rounds: bool,
     left_out: Vec<Name>,
+}
+
+#[derive(Default)]
+pub(super) struct Object {
+    pub(super) lines: Vec<Line>,
+    /// Of the sound lines that this release cannot read.
+    pub(super) unknown_bytes: usize,
+    pub(super) condition: Condition,
+    /// Of the text that was read.
+    hash: Option<blake3::Hash>,
+}
+
+#[derive(Default, PartialEq, Eq)]
+pub(super) enum Condition {
+    #[default]
+    Sound,
+    /// With the damaged lines. Nothing may replace such an object.
+    Damaged(Vec<u8>),
+    /// Its damaged lines have been [set aside](super::mending), so a merge may leave them out.
+    Mended,
 }
 
 pub(super) struct Line {
@@ -46,7 +66,7 @@ impl Index {
 
     /// The same, but it takes these objects for empty.
     pub(super) fn leaving_out(names: Vec<Name>) -> Index {
-        let objects = names.iter().map(|name| (name.clone(), Vec::new())).collect();
+        let objects = names.iter().map(|name| (name.clone(), Object::default())).collect();
         Index { objects, left_out: names, ..Index::with_rounds() }
     }
 
@@ -64,7 +84,10 @@ impl Index {
     pub(super) async fn refresh(&mut self, store: &Objects) -> Result<(), ApiError> {
         loop {
             let listed = store.list().await?;
+            let known = self.objects.len();
             self.objects.retain(|name, _| listed.binary_search(name).is_ok());
+            // A listing is no snapshot, so one that lacks an object may lack its successor too.
+            let mut has_moved = self.objects.len() < known;
             let new = listed.into_iter().filter(|name| !self.objects.contains_key(name));
             let reads_rounds = std::mem::take(&mut self.reads_rounds);
             let gaps = std::mem::take(&mut self.gaps);
@@ -73,12 +96,12 @@ impl Index {
             self.unread_rounds = unread_rounds;
             let read = async |name| (store.get(&name).await, name);
             let mut reads = stream::iter(new).map(read).buffered(READS_AT_ONCE);
-            let mut has_moved = false;
             while let Some((text, name)) = reads.next().await {
                 match text {
-                    Ok(text) => {
-                        has_moved |= text.is_none();
-                        self.insert(name, &text.unwrap_or_default());
+                    Ok(Some(text)) => self.insert(name, &text),
+                    Ok(None) => {
+                        has_moved = true;
+                        self.objects.insert(name, Object::default());
                     }
                     // One object must not keep all others from etcd. The next refresh tries it again.
                     Err(error) => {
@@ -100,11 +123,80 @@ impl Index {
     }
 
     pub(super) fn insert(&mut self, name: Name, text: &[u8]) {
-        let line = |json: &str| {
-            let summary = serde_json::from_str::<Entry>(json).ok()?.summary();
-            Some(Line { summary, bytes: json.len() })
+        let mut object = Object { hash: Some(blake3::hash(text)), ..Object::default() };
+        let mut damaged = Vec::new();
+        for (line, content) in lines_in(text) {
+            let bytes = line.len().saturating_sub(CHECKSUM_DIGITS);
+            match content {
+                Content::Entry(entry) => {
+                    object.lines.push(Line { summary: entry.summary(), bytes });
+                }
+                Content::Audit(_) => {}
+                Content::Unknown => object.unknown_bytes += bytes,
+                Content::Damaged => push_line(&mut damaged, line),
+            }
+        }
+        if !damaged.is_empty() {
+            tracing::error!(%name, "an object of the ledger is damaged");
+            object.condition = Condition::Damaged(damaged);
+        }
+        self.objects.insert(name, object);
+    }
+
+    /// The objects whose damaged lines have not been set aside, with those lines.
+    pub(super) fn damage(&self) -> impl Iterator<Item = (&Name, &[u8])> {
+        self.objects.iter().filter_map(|(name, object)| match &object.condition {
+            Condition::Damaged(lines) => Some((name, &lines[..])),
+            _ => None,
+        })
+    }
+
+    /// Shows `visit` the text of each object. False if any has gone, or reads otherwise than before. Whatever was
+    /// concluded from the index is then out of date.
+    pub(super) async fn read_again(
+        &mut self,
+        store: &Objects,
+        names: Vec<Name>,
+        mut visit: impl FnMut(&Name, &[u8]),
+    ) -> Result<bool, ApiError> {
+        let read = async |name| (store.get(&name).await, name);
+        let (mut reads, mut is_unchanged) =
+            (stream::iter(names).map(read).buffered(READS_AT_ONCE), true);
+        while let Some((text, name)) = reads.next().await {
+            let text = text.inspect_err(|_| {
+                // So that it holds up no merge, and its entries are stored again if it stays unreadable.
+                self.objects.remove(&name);
+                self.gaps.push(name.clone());
+            })?;
+            match text.zip(self.objects.get(&name)) {
+                Some((text, known)) if known.hash == Some(blake3::hash(&text)) => {
+                    visit(&name, &text);
+                }
+                Some((text, _)) => {
+                    tracing::warn!(%name, "the store has changed an object of the ledger");
+                    self.insert(name, &text);
+                    is_unchanged = false;
+                }
+                None => is_unchanged = false,
+            }
+        }
+        Ok(is_unchanged)
+    }
+
+    /// Reads the entries that `wanted` describes, in any order. `None` as for [`Index::read_again`].
+    pub(super) async fn fetch(
+        &mut self,
+        store: &Objects,
+        wanted: Vec<(Name, Summary)>,
+    ) -> Result<Option<Vec<Entry>>, ApiError> {
+        let names = BTreeSet::from_iter(wanted.iter().map(|(name, _)| name.clone()));
+        let (mut wanted, mut entries) = (HashSet::<_>::from_iter(wanted), Vec::new());
+        let pick = |name: &Name, text: &[u8]| {
+            let is_wanted = |entry: &Entry| wanted.remove(&(name.clone(), entry.summary()));
+            entries.extend(Entry::all_in(text).into_iter().filter(is_wanted));
         };
-        self.objects.insert(name, sound_lines(text).filter_map(line).collect());
+        let is_unchanged = self.read_again(store, Vec::from_iter(names), pick).await?;
+        Ok(is_unchanged.then_some(entries))
     }
 
     /// The subjects that have a tombstone, whose time is over, or whose [request](Summary::request) was repeated.
@@ -160,30 +252,8 @@ impl Index {
 
     /// In the order of their objects.
     pub(super) fn places(&self) -> impl Iterator<Item = Place<'_>> {
-        (self.objects.iter())
-            .flat_map(|(object, lines)| lines.iter().map(move |line| Place { object, line }))
+        self.objects.iter().flat_map(|(object, Object { lines, .. })| {
+            lines.iter().map(move |line| Place { object, line })
+        })
     }
-}
-
-/// Reads the entries that `wanted` describes, in any order. Also tells whether some of them have moved.
-pub(super) async fn fetch(
-    store: &Objects,
-    wanted: impl IntoIterator<Item = (Name, Summary)>,
-) -> Result<(Vec<Entry>, bool), ApiError> {
-    let mut by_object = BTreeMap::<Name, HashSet<Summary>>::new();
-    for (object, summary) in wanted {
-        by_object.entry(object).or_default().insert(summary);
-    }
-    let read = async |(object, mut wanted): (Name, HashSet<Summary>)| {
-        let entries = store.get(&object).await?.map(|text| Entry::all_in(&text));
-        let is_wanted = |entry: &Entry| wanted.remove(&entry.summary());
-        Ok::<_, ApiError>(entries.map(|all| Vec::from_iter(all.into_iter().filter(is_wanted))))
-    };
-    let mut reads = stream::iter(by_object).map(read).buffered(READS_AT_ONCE);
-    let (mut entries, mut has_moved) = (Vec::new(), false);
-    while let Some(found) = reads.next().await.transpose()? {
-        has_moved |= found.is_none();
-        entries.extend(found.into_iter().flatten());
-    }
-    Ok((entries, has_moved))
 }

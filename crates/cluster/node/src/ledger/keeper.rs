@@ -3,6 +3,7 @@
 //! A rebuild compares every entry with etcd. Apart from that, the first node compares each new entry once,
 //! after it has left a mark: a rollback before the mark is mended by the comparison, and a later one is noticed
 //! by the mark. It compares them all again every ten minutes, since a damaged etcd can lose keys in silence.
+//! So can the store, and so the ledger is then [mended](super::mending) too, as it is once a loss has been seen.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use super::compaction::compact;
-use super::index::{Index, fetch};
+use super::copying::Contents;
+use super::index::Index;
 use super::objects::Name;
 use super::{Entry, Ledger, Stage, Summary, shares};
 use crate::audit::AuditLog;
@@ -29,6 +31,7 @@ const MERGE_INTERVAL: Duration = Duration::from_secs(4);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const LISTING_INTERVAL: Duration = Duration::from_secs(4);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(15);
+const MENDING_PAUSE: Duration = Duration::from_secs(15);
 const FULL_COMPARISON_INTERVAL: Duration = Duration::from_secs(600);
 /// Bounds the memory that entering takes.
 const BATCH_BYTES: usize = 8 << 20;
@@ -54,6 +57,8 @@ pub(crate) struct Survey {
     /// Set during a rebuild.
     keeps_order: bool,
     has_found_loss: bool,
+    /// Whether the ledger was lately given all that etcd has, and has not been seen to lose anything since.
+    is_mended: bool,
 }
 
 impl Keeper {
@@ -74,10 +79,17 @@ impl Keeper {
     }
 
     /// Gives etcd every entry of the store that it lacks. Fails if any object cannot be read, since one may hold them all.
+    /// The rebuild's findings get each object that has damaged lines.
     pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
         let era = self.etcd.era().await.map_err(unavailable)?;
         let survey = Survey { keeps_order: true, ..Survey::of(Index::with_rounds()) };
-        self.note_compared(&self.compare_whole(survey).await?, era).await
+        let index = self.compare_whole(survey).await?;
+        let describe = |(name, _)| {
+            format!("{name} is damaged, so queries or tokens that etcd lacked may be lost")
+        };
+        let problems = Vec::from_iter(index.damage().map(describe));
+        self.catalog.note_rebuild_problems("ledger", problems).await.map_err(unavailable)?;
+        self.note_compared(&index, era).await
     }
 
     pub(super) async fn compare_whole(&self, mut survey: Survey) -> Result<Index, ApiError> {
@@ -124,10 +136,20 @@ impl Keeper {
             survey.index.now_unix_seconds = now.as_secs();
         }
         let outcome = compact(&mut survey.index, &self.ledger.objects).await;
+        let contents = Contents::of(&survey.index);
+        if let Some(lost) = survey.compared.iter().find(|summary| contents.lacks(summary)) {
+            tracing::warn!(subject = lost.subject, "an entry has gone from the ledger");
+            survey.is_mended = false;
+        }
         let live = survey.index.live();
         let summaries = HashSet::<_>::from_iter(live.iter().map(|place| &place.line.summary));
         survey.compared.retain(|summary| summaries.contains(summary));
         shares::note_count(&self.etcd, &live).await.and(outcome)
+    }
+
+    pub(crate) async fn mend(&self, survey: &mut Survey) -> Result<(), ApiError> {
+        survey.is_mended = self.mend_from_etcd(&mut survey.index).await?;
+        Ok(())
     }
 
     async fn keep_merging(&self) {
@@ -151,7 +173,7 @@ impl Keeper {
     /// Only the first node does this.
     async fn keep_house(&self, roster: &Roster) {
         let mut survey = Survey::default();
-        let [mut list_at, mut compact_at, mut compare_all_at] = [Instant::now(); 3];
+        let [mut list_at, mut compact_at, mut mend_at, mut compare_all_at] = [Instant::now(); 4];
         loop {
             sleep(LOOK_INTERVAL).await;
             // So that no request has to wait for it.
@@ -162,6 +184,7 @@ impl Keeper {
             }
             if Instant::now() >= compare_all_at {
                 survey.compared.clear();
+                survey.is_mended = false;
                 compare_all_at = Instant::now() + FULL_COMPARISON_INTERVAL;
             }
             let look_for_new = async {
@@ -170,6 +193,9 @@ impl Keeper {
             };
             run_if_due(&mut list_at, LISTING_INTERVAL, look_for_new).await;
             run_if_due(&mut compact_at, COMPACTION_INTERVAL, self.compact(&mut survey)).await;
+            if survey.needs_mending() {
+                run_if_due(&mut mend_at, MENDING_PAUSE, self.mend(&mut survey)).await;
+            }
         }
     }
 
@@ -178,11 +204,10 @@ impl Keeper {
             let names = Vec::from_iter(survey.index.objects.keys().cloned());
             for batch in survey.next_batches() {
                 let summaries = Vec::from_iter(batch.iter().map(|(_, summary)| summary.clone()));
-                let (entries, has_moved) = fetch(&self.ledger.objects, batch).await?;
-                if has_moved {
+                let Some(entries) = survey.index.fetch(&self.ledger.objects, batch).await? else {
                     survey.index.refresh(&self.ledger.objects).await?;
                     continue 'again;
-                }
+                };
                 self.enter(entries, survey).await?;
                 survey.compared.extend(summaries);
             }
@@ -253,6 +278,10 @@ impl Keeper {
 impl Survey {
     pub(super) fn of(index: Index) -> Survey {
         Survey { index, ..Survey::default() }
+    }
+
+    pub(crate) fn needs_mending(&self) -> bool {
+        !self.is_mended || self.index.damage().next().is_some()
     }
 
     fn add_presences_to(&self, jobs: &mut [JobEntry]) {

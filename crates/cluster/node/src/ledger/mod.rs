@@ -7,13 +7,15 @@
 //!
 //! Entering an entry in etcd again is always harmless: it does nothing if etcd knows as much or more. So no
 //! entry needs to be entered exactly once. An entry leaves the ledger only when a later one replaces it, or
-//! when its subject expires, and never because etcd lacks the subject.
+//! when its subject expires, and never because etcd lacks the subject. One that the store damages or loses is
+//! [stored again](mending) from etcd.
 
 mod compaction;
 mod copying;
 mod entry;
 mod index;
 mod keeper;
+mod mending;
 mod misses;
 mod objects;
 mod pace;

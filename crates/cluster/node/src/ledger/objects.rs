@@ -1,5 +1,6 @@
 //! The ledger's objects in the store: `ledger/NUMBER-RANDOM`, and `ledger/NUMBER-RANDOM.PROCESS` for a round
-//! that is yet to be merged. An object never changes.
+//! that is yet to be merged. An object never changes. `ledger/damaged-NAME` has the damaged lines of one, and no
+//! node reads it.
 //!
 //! **An entry only ever moves to an object with a later name,** which is written before the earlier one is
 //! deleted. So a listing, which goes in the order of names, misses no entry that is moved meanwhile, and two
@@ -53,6 +54,10 @@ impl Objects {
 
     pub(super) async fn put(&self, name: &Name, text: Bytes) -> Result<(), ApiError> {
         self.0.put(&name.path(), text.into()).await.map(drop).map_err(unavailable)
+    }
+
+    pub(super) async fn set_aside(&self, name: &Name, lines: Vec<u8>) -> Result<(), ApiError> {
+        self.put(&Name(format!("damaged-{}", name.0)), lines.into()).await
     }
 
     pub(super) async fn delete(&self, names: &[Name]) -> Result<(), ApiError> {

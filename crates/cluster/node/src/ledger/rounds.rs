@@ -1,4 +1,5 @@
-//! Replacing many small rounds by one object. Their audit entries move to the audit log, and the others stay.
+//! Replacing many small rounds by one object. Their audit entries move to the audit log, and all other
+//! lines stay, even damaged ones.
 //!
 //! A node merges its own rounds from memory. Those of a process that has ended are read back by another node.
 
@@ -10,7 +11,7 @@ use contrail_api::ApiError;
 use contrail_peers::Roster;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::entry::{Entry, audit_entries_in};
+use super::entry::{Content, lines_in, push_line};
 use super::index::READS_AT_ONCE;
 use super::objects::Name;
 use super::{Keeper, Ledger};
@@ -86,9 +87,14 @@ impl Keeper {
             let (mut rounds, mut requests) = (Vec::new(), Vec::new());
             for (name, text) in some.iter().zip(texts) {
                 let Some(text) = text else { continue };
-                let entry_lines = Entry::all_in(&text).iter().flat_map(Entry::line).collect();
-                rounds.push(StoredRound { names: vec![name.clone()], entry_lines });
-                requests.extend(audit_entries_in(&text));
+                let mut kept = Vec::new();
+                for (line, content) in lines_in(&text) {
+                    match content {
+                        Content::Audit(request) => requests.push(*request),
+                        _ => push_line(&mut kept, line),
+                    }
+                }
+                rounds.push(StoredRound { names: vec![name.clone()], entry_lines: kept.into() });
             }
             // A round may have been stored under several names.
             let mut seen = HashSet::new();

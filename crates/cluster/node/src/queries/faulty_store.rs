@@ -19,6 +19,8 @@ pub(super) struct FaultyStore {
     pub(super) fails_reads: AtomicBool,
     /// A listing is no snapshot, and can miss both copies of an entry that moves meanwhile.
     pub(super) empties_next_listing: AtomicBool,
+    /// The same for the listing that follows the next read of the ledger.
+    pub(super) empties_listing_after_read: AtomicBool,
     /// How far this host's clock is ahead of the store's.
     pub(super) host_lead: Mutex<Duration>,
 }
@@ -28,6 +30,11 @@ impl ObjectStore for FaultyStore {
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
         if self.fails_reads.load(SeqCst) {
             return Err(Error::Generic { store: "test", source: "a disk is silent".into() });
+        }
+        if path.as_ref().starts_with("ledger/")
+            && self.empties_listing_after_read.swap(false, SeqCst)
+        {
+            self.empties_next_listing.store(true, SeqCst);
         }
         let mut reply = self.objects.get_opts(path, how).await?;
         reply.meta.last_modified -= *self.host_lead.lock().unwrap();

@@ -34,6 +34,8 @@ use crate::sign_on::{Identity, Membership};
 use crate::tokens::Tokens;
 use crate::tokens::tests::{connect, eventually, hold_up_after, identity};
 
+mod damage;
+
 const RECORDING: RecordingId = RecordingId([7; 32]);
 
 struct Node {

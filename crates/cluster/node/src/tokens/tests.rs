@@ -35,7 +35,7 @@ fn another_node(cluster: &TestCluster, tokens: &Tokens) -> Tokens {
 }
 
 /// The limit only turns a hang into a failure.
-pub(crate) async fn eventually(holds: impl AsyncFn() -> bool) {
+pub(crate) async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
     let poll = async {
         while !holds().await {
             tokio::time::sleep(Duration::from_millis(50)).await;
