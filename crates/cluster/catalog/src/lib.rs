@@ -81,6 +81,7 @@ mod rebuild_job;
 mod rebuilding;
 mod rechecking;
 mod reconciling;
+mod restarts;
 mod retention;
 mod revocations;
 mod series;

@@ -16,16 +16,16 @@ use std::time::Duration;
 
 use contrail_etcd::{
     Compare, CompareOp, Continuity, Era, Etcd, GetOptions, KeyValue, LeaseId, PutOptions, Txn,
-    TxnOp, TxnResponse,
+    TxnOp,
 };
 use futures::FutureExt;
 use tokio::sync::{Notify, OnceCell, RwLock};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::doubts::Doubt;
 use crate::marks::Mark;
 use crate::rebuild_job::Job;
+use crate::restarts::{OUTAGES, Restarts};
 use crate::shared_read::SharedRead;
 use crate::state::{
     NEWEST_MARK_KEY, PENDING_REVOCATIONS, REBUILD_KEY, REBUILDER_KEY, VOUCHERS, absent,
@@ -65,11 +65,9 @@ pub(crate) struct Trust {
     /// The value of [`DOUBT_KEY`] at the latest look.
     known_doubt: Mutex<Vec<u8>>,
     pub(crate) continuity: OnceCell<Continuity>,
-    last_answer: Mutex<Option<Answer>>,
+    pub(crate) restarts: Restarts,
     /// Of the latest look that found no rebuild, with [`Etcd::era_changes`] as that look began.
     believed_era: Mutex<(Era, u64)>,
-    /// The era in which most members were seen to restart together, until that has been acted on.
-    restarted_in: Mutex<Option<Era>>,
     /// The latest look that etcd answered.
     latest: Mutex<Option<Look>>,
     looks: SharedRead<Result<Standing, contrail_etcd::Error>>,
@@ -83,14 +81,6 @@ pub(crate) struct Trust {
     pub(crate) pending_revocations: Notify,
     /// Is told of each change that wants a mark, and does not wait for it.
     pub(crate) wanted_mark: Notify,
-}
-
-/// etcd's answer to a look.
-#[derive(Clone, Copy, Debug)]
-struct Answer {
-    asked_at: Instant,
-    era: Era,
-    raft_term: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -133,9 +123,8 @@ impl Trust {
             has_untold_loss: AtomicBool::new(false),
             known_doubt: Mutex::default(),
             continuity: OnceCell::new(),
-            last_answer: Mutex::default(),
+            restarts: Restarts::default(),
             believed_era: Mutex::default(),
-            restarted_in: Mutex::default(),
             latest,
             looks: SharedRead::new(),
             comparison,
@@ -168,24 +157,6 @@ impl Trust {
         let is_new = known != doubt.value();
         self.latest.lock().unwrap().take_if(|_| is_new);
         is_new
-    }
-
-    /// Most members have restarted together if they have ended their streams since the last answer, and
-    /// have held an election. A silent partition ends no stream, and a reset connection causes no election.
-    fn note_answer(&self, asked_at: Instant, response: &TxnResponse) {
-        let (era, raft_term) = (Era::of(response.revision()), response.raft_term());
-        let last = self.last_answer.lock().unwrap().replace(Answer { asked_at, era, raft_term });
-        if let Some((last, continuity)) = last.zip(self.continuity.get())
-            && last.era == era
-            && last.raft_term < raft_term
-            && continuity.was_broken_since(last.asked_at)
-        {
-            *self.restarted_in.lock().unwrap() = Some(era);
-        }
-    }
-
-    fn restarted_in(&self) -> Option<Era> {
-        *self.restarted_in.lock().unwrap()
     }
 
     fn recent_standing(&self) -> Option<Standing> {
@@ -250,14 +221,6 @@ impl Catalog {
         tokio::join!(self.keep_looking(), self.keep_inspecting(), self.keep_leaving_wanted_marks());
     }
 
-    pub(crate) async fn act_on_restart(&self) -> Result<(), Error> {
-        if let Some(era) = self.trust.restarted_in() {
-            self.start_over(Doubt::Restart, era).await?;
-            self.trust.restarted_in.lock().unwrap().take_if(|latest| *latest == era);
-        }
-        Ok(())
-    }
-
     async fn keep_looking(&self) {
         loop {
             let began = Instant::now();
@@ -315,7 +278,7 @@ impl Catalog {
         sleep(STORE_PATIENCE).await;
         // That etcd itself is slow to compare is no reason to do without the store.
         drop(self.trust.judging.write().await);
-        if self.trust.has_seen_loss.load(SeqCst) || self.trust.restarted_in().is_some() {
+        if self.trust.has_seen_loss.load(SeqCst) || self.trust.restarts.is_suspected() {
             if let Err(error) = self.tell_of_loss().await {
                 tracing::warn!(%error, "cannot tell the other nodes that etcd has lost writes");
             }
@@ -354,6 +317,7 @@ impl Catalog {
             TxnOp::get(REBUILDER_KEY, None),
             // The bare prefix is no key, so a node that may not sign reads no voucher.
             TxnOp::get(VOUCHERS, first(VOUCHERS_PER_LOOK_MAX).filter(|_| may_sign)),
+            TxnOp::get(OUTAGES, first(1).filter(|_| may_sign)),
             TxnOp::get(PENDING_REVOCATIONS, first(1)),
             TxnOp::get(DOUBT_KEY, None),
         ];
@@ -361,9 +325,11 @@ impl Catalog {
         let look = Txn::new().when([known.is_newest()]).and_then(gets).or_else(with_newest);
         let (asked_at, era_changes) = (Instant::now(), self.etcd.era_changes());
         let response = self.etcd.txn(look).await?;
-        self.trust.note_answer(asked_at, &response);
+        if let Some(continuity) = self.trust.continuity.get() {
+            self.trust.restarts.note_answer(asked_at, &response, continuity);
+        }
         let reads = contrail_etcd::reads(&response);
-        let [_, job, rebuilder, vouchers, pending, doubt, newest @ ..] = &reads[..] else {
+        let [_, job, rebuilder, vouchers, outages, pending, doubt, newest @ ..] = &reads[..] else {
             unreachable!("each get has its answer");
         };
         if response.gets()[0].count() == 0 {
@@ -371,7 +337,7 @@ impl Catalog {
             return Ok(None);
         }
         if doubt.first().is_some_and(|doubt| self.trust.take_up(doubt))
-            || self.trust.restarted_in().is_some()
+            || self.trust.restarts.is_suspected()
         {
             return Ok(None);
         }
@@ -392,6 +358,9 @@ impl Catalog {
             for voucher in vouchers.iter().filter(|voucher| voucher.value() == UNSIGNED.as_bytes())
             {
                 tokio::spawn(self.clone().sign(voucher.clone()));
+            }
+            if let Some(latest) = outages.first() {
+                tokio::spawn(self.clone().deny_outages(latest.clone()));
             }
         }
         *self.trust.believed_era.lock().unwrap() = (Era::of(response.revision()), era_changes);

@@ -3,6 +3,10 @@
 //! Neither the term nor the revision shows that, since an etcd that went back soon reaches both again.
 //! But a stream ends with the process that serves it. So one idle stream is held to each member. It
 //! watches no key, and its connection of its own outlasts elections and pauses.
+//!
+//! Ended streams show only that members *may* have restarted, and not when: a node that wakes from a pause sees
+//! all of them end at once. A member is known to be down only from the end of its stream until the last attempt
+//! to open another that failed.
 
 use std::time::Duration;
 
@@ -16,7 +20,9 @@ use crate::Etcd;
 /// A member shows that it is alive by beginning to watch this key, which nobody writes.
 const PROBED_KEY: &str = "/contrail/continuity";
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
-const REOPENING_PAUSE: Duration = Duration::from_millis(500);
+/// It doubles with each attempt that fails.
+const FIRST_REOPENING_PAUSE: Duration = Duration::from_millis(25);
+const REOPENING_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Keeps an idle connection through firewalls, and ends one whose machine was reset.
 const TCP_KEEPALIVE: Duration = Duration::from_secs(30);
 
@@ -37,6 +43,8 @@ struct StreamState {
     alive_at: Option<Instant>,
     /// When the latest stream that was open ended.
     ended_at: Option<Instant>,
+    /// When the latest attempt to open one that failed began.
+    failed_at: Option<Instant>,
 }
 
 /// Holds the stream to one member.
@@ -71,6 +79,11 @@ impl Continuity {
         !most(&self.streams.borrow(), |stream| stream.ended_at < Some(moment))
     }
 
+    /// The latest moment at which most members were down, or out of this node's reach, together.
+    pub fn last_outage(&self) -> Option<Instant> {
+        last_outage(&self.streams.borrow())
+    }
+
     /// When a member whose stream had ended was last reached again. It may have restarted or rejoined.
     pub fn last_return(&self) -> Option<Instant> {
         self.streams.borrow().iter().filter_map(|it| it.ended_at.and(it.opened_at)).max()
@@ -95,17 +108,23 @@ impl Continuity {
 
 impl StreamKeeper {
     async fn run(mut self) {
+        let mut pause = REOPENING_PAUSE_MAX;
         loop {
+            let began = Instant::now();
             if let Err(error) = self.hold().await {
                 tracing::debug!(%error, member = self.endpoint, "no stream to a member of etcd");
             }
             self.update(|stream| {
                 stream.was_tried = true;
-                if stream.opened_at.take().is_some() {
-                    stream.ended_at = Some(Instant::now());
+                match stream.opened_at.take() {
+                    Some(_) => {
+                        (stream.ended_at, pause) = (Some(Instant::now()), FIRST_REOPENING_PAUSE)
+                    }
+                    None => stream.failed_at = Some(began),
                 }
             });
-            sleep(REOPENING_PAUSE).await;
+            sleep(pause).await;
+            pause = REOPENING_PAUSE_MAX.min(pause * 2);
         }
     }
 
@@ -148,6 +167,45 @@ fn numbered(probe: i64) -> WatchOptions {
     WatchOptions::new().with_watch_id(probe)
 }
 
+fn last_outage(streams: &[StreamState]) -> Option<Instant> {
+    if let [lone] = streams {
+        return lone.ended_at;
+    }
+    let was_down_at = |moment: Instant, stream: &StreamState| {
+        stream.ended_at.is_some_and(|at| at <= moment) && stream.failed_at >= Some(moment)
+    };
+    let ends = streams.iter().filter_map(|stream| stream.ended_at);
+    ends.filter(|&moment| most(streams, |stream| was_down_at(moment, stream))).max()
+}
+
 fn most(streams: &[StreamState], holds: impl Fn(&StreamState) -> bool) -> bool {
     2 * streams.iter().filter(|stream| holds(stream)).count() > streams.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each member has the second in which its stream ended, and that of the last attempt that failed.
+    fn outage(members: &[(Option<u64>, Option<u64>)]) -> Option<u64> {
+        let start = Instant::now();
+        let at = |second: Option<u64>| second.map(|second| start + Duration::from_secs(second));
+        let stream = |&(ended, failed)| StreamState {
+            ended_at: at(ended),
+            failed_at: at(failed),
+            ..StreamState::default()
+        };
+        let streams = Vec::from_iter(members.iter().map(stream));
+        last_outage(&streams).map(|moment| (moment - start).as_secs())
+    }
+
+    #[test]
+    fn an_outage_needs_most_members_to_be_down_at_one_moment() {
+        let (sound, woken) = ((None, None), (Some(5), None));
+        assert_eq!(outage(&[(Some(1), Some(4)), (Some(3), Some(6)), sound]), Some(3));
+        assert_eq!(outage(&[(Some(1), Some(2)), (Some(3), Some(4)), (Some(5), Some(6))]), None);
+        assert_eq!(outage(&[woken, woken, woken]), None);
+        assert_eq!(outage(&[woken, (Some(4), Some(9)), (Some(5), Some(0))]), None);
+        assert_eq!(outage(&[woken]), Some(5));
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::thread::scope;
 use std::time::Duration;
 
 use contrail_catalog::{Catalog, Entry};
@@ -12,6 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::time::sleep;
 
+use crate::etcd_link::EtcdLink;
 use crate::fixture::{Commands, Fixture, Sample, connect, user};
 use crate::hesitant::Hesitant;
 use crate::lone_etcd::LoneEtcd;
@@ -148,6 +150,49 @@ async fn elections_a_lost_quorum_and_one_members_restart_are_no_doubt() {
     eventually(async || inspected().await.is_some()).await;
     catalog.inspect_etcd().await.unwrap();
     assert!(has(etcd, WITNESS).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_between_two_looks_of_a_node_is_no_doubt() {
+    let Fixture { catalog, cluster, etcd, .. } = &Fixture::start().await;
+    migrate(catalog, etcd).await;
+    for member in ["etcd-0", "etcd-1", "etcd-2"] {
+        cluster.kill(member).unwrap();
+        tokio::task::block_in_place(|| cluster.start(member)).unwrap();
+    }
+    eventually(async || etcd.get(WITNESS).await.is_ok()).await;
+    verdict(catalog).await.unwrap();
+    assert!(has(etcd, WITNESS).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_with_an_election_empties_etcd_unless_another_node_was_served_meanwhile() {
+    let Fixture { catalog, cluster, etcd, store, .. } = &Fixture::start().await;
+    migrate(catalog, etcd).await;
+    let (link, through_link) = EtcdLink::to(cluster).await;
+    let cut_off = Catalog::new(through_link.clone(), store.clone(), Durability::Vouched);
+    let cut_off_during_an_election = async || {
+        verdict(&cut_off).await.unwrap();
+        link.is_cut.send_replace(true);
+        // It fails only after seconds.
+        cut_off.check_etcd_now().await.unwrap_err();
+        for leader in ["etcd-0", "etcd-1"] {
+            let hand_over = || scope(|it| it.spawn(|| cluster.etcd_lead(leader)).join().unwrap());
+            eventually(async || tokio::task::block_in_place(hand_over).is_ok()).await;
+        }
+        link.is_cut.send_replace(false);
+        eventually(async || through_link.get(WITNESS).await.is_ok()).await;
+    };
+    let served = run(catalog);
+    sleep(Duration::from_secs(3)).await;
+    cut_off_during_an_election().await;
+    verdict(&cut_off).await.unwrap();
+    assert!(has(etcd, WITNESS).await);
+
+    drop(served);
+    cut_off_during_an_election().await;
+    assert_rebuilding(&cut_off).await;
+    assert!(!has(etcd, WITNESS).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
