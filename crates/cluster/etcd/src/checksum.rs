@@ -41,10 +41,7 @@ pub fn append(key: &[u8], mut value: Vec<u8>) -> Vec<u8> {
 /// The inverse of [`append`].
 pub fn strip(key: &[u8], stored: &[u8]) -> (Vec<u8>, Integrity) {
     if is_self_checked(key) {
-        let is_sound =
-            (stored.split_first_chunk::<{ blake3::OUT_LEN }>()).is_some_and(|(hash, rest)| {
-                blake3::derive_key(INDEX_CONTEXT, rest) == *hash || blake3::hash(rest) == *hash
-            });
+        let is_sound = is_sound_index(stored);
         return (stored.to_vec(), if is_sound { Integrity::Sound } else { Integrity::Unchecked });
     }
     let (value, digits) = stored.split_at(stored.len().saturating_sub(DIGIT_COUNT));
@@ -61,6 +58,13 @@ pub fn strip(key: &[u8], stored: &[u8]) -> (Vec<u8>, Integrity) {
             None => (value.to_vec(), Integrity::Damaged),
         },
     }
+}
+
+/// Whether an answer's index agrees with the hash that it begins with. A read does not fail if it does not.
+pub fn is_sound_index(index: &[u8]) -> bool {
+    index.split_first_chunk::<{ blake3::OUT_LEN }>().is_some_and(|(hash, rest)| {
+        blake3::derive_key(INDEX_CONTEXT, rest) == *hash || blake3::hash(rest) == *hash
+    })
 }
 
 /// Whether no release can have written this value, which is [`Integrity::Unchecked`].

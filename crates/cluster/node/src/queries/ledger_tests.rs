@@ -38,6 +38,10 @@ mod damage;
 
 const RECORDING: RecordingId = RecordingId([7; 32]);
 
+fn sound_index() -> Vec<u8> {
+    [blake3::hash(b"index").as_bytes(), &b"index"[..]].concat()
+}
+
 struct Node {
     cluster: Arc<TestCluster>,
     store: Arc<FaultyStore>,
@@ -151,7 +155,7 @@ impl Node {
         // No two end in the same millisecond.
         tokio::time::sleep(Duration::from_millis(2)).await;
         let done = query.record.ended(Outcome::Answered(summary_of_no_rows()), None).unwrap();
-        let stored = StoredAnswer { index: b"index".into(), packed_bytes: 5 };
+        let stored = StoredAnswer { index: sound_index(), packed_bytes: 5 };
         assert!(self.query_store.finish(query, &done, Some(&stored), 0).await.unwrap());
         query.id
     }

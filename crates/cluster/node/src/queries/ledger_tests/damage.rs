@@ -36,7 +36,7 @@ impl Node {
 
     /// A node that has seen nothing, after etcd has lost all jobs and tokens and has been given the ledger.
     async fn after_rebuild(&self) -> Node {
-        for prefix in ["tokens/", "queries/", "keys/", "catalog/revocations/"] {
+        for prefix in ["tokens/", "queries/", "answers/", "keys/", "catalog/revocations/"] {
             let all = contrail_etcd::DeleteOptions::new().with_prefix();
             self.write(TxnOp::delete(format!("/contrail/{prefix}"), Some(all))).await;
         }
@@ -163,4 +163,29 @@ async fn a_rebuild_loses_nothing_that_only_its_second_listing_misses() {
     node.store.empties_listing_after_read.store(true, SeqCst);
     node.keeper.catch_up().await.unwrap();
     assert_eq!(node.state(id).await, Ok(QueryState::Done));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_that_etcd_has_damaged_reaches_neither_the_ledger_nor_a_rebuilt_etcd() {
+    let node = Node::of_migrated_cluster().await;
+    let mut ids = Vec::new();
+    // The second is as an earlier release may have stored it.
+    for (key, index) in [("sound", sound_index()), ("damaged", b"garbage".into())] {
+        let query = node.ask(key).await;
+        let done = query.record.ended(Outcome::Answered(summary_of_no_rows()), None).unwrap();
+        let stored = StoredAnswer { index, packed_bytes: 0 };
+        assert!(node.query_store.finish(&query, &done, Some(&stored), 0).await.unwrap());
+        ids.push(query.id);
+    }
+    node.store_and_merge().await;
+    node.write(TxnOp::put(format!("/contrail/answers/{}", ids[0]), "garbage", None)).await;
+    let reader = Node::start(node.cluster.clone(), node.store.clone()).await;
+    let seen = reader.query_store.read(ids[0]).await.unwrap();
+    eventually(async || reader.query_store.confirm_in_ledger(&seen).await.is_ok()).await;
+    reader.store_and_merge().await;
+
+    let other = node.after_rebuild().await;
+    for (id, index) in ids.into_iter().zip([sound_index(), Vec::new()]) {
+        assert_eq!(other.query_store.read(id).await.unwrap().index, index);
+    }
 }

@@ -66,7 +66,7 @@ impl JobLedger {
         &self,
         QuerySnapshot { id, record, index, .. }: &QuerySnapshot,
     ) -> Result<Ticket, ApiError> {
-        let entry = || Entry::Job(JobEntry::new(*id, record, index, 0).into());
+        let entry = || Entry::Job(JobEntry::copied(*id, record, index, 0).into());
         self.add_once(*id, Fact::Rank(rank(record)), entry)
     }
 }

@@ -53,7 +53,7 @@ impl JobCopier<'_> {
         for ((id, record, index), size) in jobs.into_iter().zip(sizes) {
             let index = index.iter().flat_map(KeyValue::sound_value).next().unwrap_or_default();
             let packed_bytes = size.and_then(|size| size.json().ok()).unwrap_or(0);
-            entries.push(Entry::Job(JobEntry::new(id, &record, index, packed_bytes).into()));
+            entries.push(Entry::Job(JobEntry::copied(id, &record, index, packed_bytes).into()));
         }
         Ok(Some(entries))
     }

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
+use contrail_etcd::checksum::is_sound_index;
 use contrail_etcd::{Compare, CompareOp, Era, Etcd, Txn, TxnOp};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -113,6 +114,16 @@ impl JobEntry {
     pub(super) fn new(id: QueryId, record: &Record, index: &[u8], packed_bytes: u64) -> JobEntry {
         let index = (!index.is_empty()).then(|| BASE64_STANDARD.encode(index));
         JobEntry { id, record: record.clone(), index, packed_bytes, present_in: None }
+    }
+
+    /// For what has been read from etcd. A damaged index is left out, or it would replace the ledger's sound one.
+    pub(super) fn copied(
+        id: QueryId,
+        record: &Record,
+        index: &[u8],
+        packed_bytes: u64,
+    ) -> JobEntry {
+        JobEntry::new(id, record, if is_sound_index(index) { index } else { &[] }, packed_bytes)
     }
 
     pub(crate) fn key(&self) -> String {
@@ -292,7 +303,10 @@ impl QueryStore {
         if is_large(record) {
             changes.push(TxnOp::put(key(&large_prefix(record), id), "", None));
         }
-        if let Some(Ok(index)) = entry.index.as_ref().map(|index| BASE64_STANDARD.decode(index)) {
+        // An earlier release may have stored a damaged one, which would have etcd emptied again.
+        if let Some(Ok(index)) = entry.index.as_ref().map(|index| BASE64_STANDARD.decode(index))
+            && is_sound_index(&index)
+        {
             let stored = StoredAnswer { index, packed_bytes: entry.packed_bytes };
             changes.extend(put_answer(id, record, &stored));
         }
