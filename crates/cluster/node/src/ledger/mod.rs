@@ -29,7 +29,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use contrail_api::{ApiError, AuditEntry};
+use contrail_api::{ApiError, AuditEntry, ErrorCode};
 use contrail_peers::PeerId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -93,6 +93,8 @@ struct Round {
 struct Progress {
     stored: Ticket,
     is_store_away: bool,
+    /// Whether the latest put was refused for a lack of room.
+    is_store_full: bool,
 }
 
 impl Ledger {
@@ -135,15 +137,15 @@ impl Ledger {
         newest
     }
 
-    /// Fails as soon as the store is known to be away.
+    /// Fails as soon as the store is known to be away or full.
     pub(crate) async fn until_stored(self: &Arc<Self>, ticket: Ticket) -> Result<(), ApiError> {
         self.make_due(ticket);
         let mut progress = self.progress.subscribe();
-        let wait = progress.wait_for(|now| now.stored >= ticket || now.is_store_away);
+        let wait = progress.wait_for(|now| now.stored >= ticket || now.check().is_err());
         match timeout(STORE_PATIENCE, wait).await {
             Ok(Ok(now)) if now.stored >= ticket => Ok(()),
-            Ok(_) => Err(store_is_away()),
-            Err(_) => Err(store_takes_no_writes()),
+            Ok(Ok(now)) => now.check(),
+            _ => Err(store_takes_no_writes()),
         }
     }
 
@@ -162,13 +164,9 @@ impl Ledger {
     /// Call it before a change that can be refused, so that entries do not pile up while the store is away.
     pub(crate) fn check_store(&self) -> Result<(), ApiError> {
         let writing_since = self.queue.lock().unwrap().writing_since;
-        if self.progress.borrow().is_store_away {
-            Err(store_is_away())
-        } else if writing_since.is_some_and(|since| since.elapsed() > STORE_PATIENCE) {
-            Err(store_takes_no_writes())
-        } else {
-            Ok(())
-        }
+        self.progress.borrow().check()?;
+        let is_overdue = writing_since.is_some_and(|since| since.elapsed() > STORE_PATIENCE);
+        if is_overdue { Err(store_takes_no_writes()) } else { Ok(()) }
     }
 
     /// An error if the user's entries have filled their share of the store.
@@ -223,7 +221,7 @@ impl Ledger {
                 let mut queue = self.queue.lock().unwrap();
                 queue.stored.push(StoredRound { names, entry_lines: entry_lines.into() });
                 queue.writing_since = Some(Instant::now());
-                self.progress.send_modify(|progress| progress.stored = ticket);
+                self.progress.send_modify(|now| (now.stored, now.is_store_full) = (ticket, false));
             }
             if !rest.is_zero() {
                 sleep(rest).await;
@@ -238,6 +236,8 @@ impl Ledger {
             let began = Instant::now();
             while let Err(error) = self.objects.put(&name, text.clone()).await {
                 tracing::warn!(%error, "cannot store a round of the ledger yet");
+                let is_full = error.code == ErrorCode::StoreFull;
+                self.progress.send_modify(|progress| progress.is_store_full = is_full);
                 sleep(RETRY_PAUSE).await;
             }
             self.pace.lock().unwrap().note_success(began.elapsed(), earlier_puts)
@@ -255,6 +255,19 @@ impl Ledger {
             }
             self.pace.lock().unwrap().pay_for_repeat();
             repeats += 1;
+        }
+    }
+}
+
+impl Progress {
+    fn check(&self) -> Result<(), ApiError> {
+        if self.is_store_away {
+            Err(store_is_away())
+        } else if self.is_store_full {
+            let reason = "the store is full, and refuses to record this request; an operator must give it room";
+            Err(ApiError::new(ErrorCode::StoreFull, reason))
+        } else {
+            Ok(())
         }
     }
 }

@@ -10,7 +10,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use contrail_api::ApiError;
+use contrail_api::{ApiError, ErrorCode};
 use contrail_peers::PeerId;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -53,7 +53,7 @@ impl Objects {
     }
 
     pub(super) async fn put(&self, name: &Name, text: Bytes) -> Result<(), ApiError> {
-        self.0.put(&name.path(), text.into()).await.map(drop).map_err(unavailable)
+        self.0.put(&name.path(), text.into()).await.map(drop).map_err(refusal)
     }
 
     pub(super) async fn set_aside(&self, name: &Name, lines: Vec<u8>) -> Result<(), ApiError> {
@@ -117,4 +117,9 @@ impl fmt::Display for Name {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.path().fmt(formatter)
     }
+}
+
+fn refusal(error: object_store::Error) -> ApiError {
+    let is_full = contrail_store::is_full(&error);
+    ApiError::new(if is_full { ErrorCode::StoreFull } else { ErrorCode::Unavailable }, error)
 }

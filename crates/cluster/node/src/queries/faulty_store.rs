@@ -1,4 +1,4 @@
-//! A store in memory that can fail reads, miss objects in a listing, and have a clock of its own.
+//! A store in memory that can fail reads, be full, miss objects in a listing, and have a clock of its own.
 
 use std::fmt;
 use std::sync::Mutex;
@@ -17,6 +17,7 @@ use object_store::{
 pub(super) struct FaultyStore {
     objects: InMemory,
     pub(super) fails_reads: AtomicBool,
+    pub(super) is_full: AtomicBool,
     /// A listing is no snapshot, and can miss both copies of an entry that moves meanwhile.
     pub(super) empties_next_listing: AtomicBool,
     /// The same for the listing that follows the next read of the ledger.
@@ -53,6 +54,9 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn put_opts(&self, to: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if self.is_full.load(SeqCst) {
+            return Err(contrail_store::full("the quota is used up"));
+        }
         self.objects.put_opts(to, body, how).await
     }
 

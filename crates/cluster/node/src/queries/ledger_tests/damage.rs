@@ -1,4 +1,4 @@
-//! A ledger whose objects the store damages or loses.
+//! A ledger whose objects the store damages, loses or refuses.
 
 use contrail_etcd::DISPOSABLE_KEY;
 
@@ -188,4 +188,18 @@ async fn an_index_that_etcd_has_damaged_reaches_neither_the_ledger_nor_a_rebuilt
     for (id, index) in ids.into_iter().zip([sound_index(), Vec::new()]) {
         assert_eq!(other.query_store.read(id).await.unwrap().index, index);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_stores_refusal_reaches_those_who_wait_and_ends_once_there_is_room() {
+    let store = Arc::new(FaultyStore::default());
+    let ledger = Ledger::new(store.clone(), PeerId(1));
+    store.is_full.store(true, SeqCst);
+    let ticket = ledger.add(&Entry::Tombstone { subject: "any".into(), unix_seconds: 0 });
+    for refusal in [ledger.until_stored(ticket).await, ledger.check_store()] {
+        assert_eq!(refusal.unwrap_err().code, ErrorCode::StoreFull);
+    }
+    store.is_full.store(false, SeqCst);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!((ledger.until_stored(ticket).await, ledger.check_store()), (Ok(()), Ok(())));
 }
