@@ -30,6 +30,9 @@ pub(crate) struct Connection {
     tls: Option<Box<Session>>,
     /// Its end may be that of the guest, and not of a message, so TLS must not vouch for it.
     may_be_cut: bool,
+    /// It is to a TLS server that has sent no text yet. Such a server may still send its session tickets, to
+    /// which a closed socket would answer with a reset, and drop the bytes that it holds.
+    expects_tickets: bool,
     /// What the peer has done wrong in TLS, until the user has been told.
     pub(crate) complaint: Option<String>,
     pub(crate) peer: SocketAddr,
@@ -60,7 +63,7 @@ pub(crate) struct Connection {
     /// The guest will be told of them once the socket has room.
     pub(crate) owes_notice: bool,
     unsent: VecDeque<u8>,
-    /// When `unsent` last shrank, or stopped being empty.
+    /// When `unsent` last shrank or stopped being empty, or the guest ended its output with nothing unsent.
     progressed_at: Instant,
     /// How long it has kept other clients waiting, since it last caught up.
     pub(crate) stalled: Duration,
@@ -105,6 +108,7 @@ impl Connection {
         }
         Connection {
             socket,
+            expects_tickets: tls.is_some() && origin != Origin::Accepted,
             tls: tls.map(Box::new),
             may_be_cut: false,
             complaint: None,
@@ -199,7 +203,11 @@ impl Connection {
     pub(crate) fn has_unwanted_input(&mut self) -> bool {
         match &mut self.tls {
             // TLS has messages of its own.
-            Some(tls) => tls.read(&self.socket, &mut [0]).is_ok_and(|count| count > 0),
+            Some(tls) => {
+                let outcome = tls.read(&self.socket, &mut [0]).map_err(|error| error.kind());
+                self.expects_tickets &= outcome == Err(ErrorKind::WouldBlock);
+                outcome.is_ok_and(|count| count > 0)
+            }
             None => self.has_input(),
         }
     }
@@ -255,12 +263,23 @@ impl Connection {
             }
         }
         self.is_unanswered |= length > 0;
+        self.expects_tickets &= length == 0;
         (length > 0).then_some(Input::Bytes(&buffer[..length]))
     }
 
     pub(crate) fn has_unsent(&self) -> bool {
         let is_encrypting = self.tls.as_ref().is_some_and(|tls| tls.has_unsent());
         !self.unsent.is_empty() || is_encrypting && self.failure.is_none()
+    }
+
+    /// Whether its socket must stay open, though the guest has closed it.
+    pub(crate) fn must_linger(&self) -> bool {
+        self.has_unsent() || self.expects_tickets && !self.input_has_ended && self.failure.is_none()
+    }
+
+    /// Its peer's end, which would show that no tickets are to come, has been awaited for `span` at most.
+    pub(crate) fn expect_tickets_for(&mut self, span: Duration) {
+        self.expects_tickets &= self.progressed_at.elapsed() < span;
     }
 
     /// Whether a third of the socket's buffer is free. If not, an event will say when it is.
@@ -332,10 +351,12 @@ impl Connection {
 
     pub(crate) fn flush(&mut self) {
         let was_behind = self.has_unsent();
-        if let (Some(tls), None) = (&mut self.tls, self.failure)
-            && let Err(error) = tls.advance(&self.socket)
-        {
-            return self.fail(&error);
+        if let (Some(tls), None) = (&mut self.tls, self.failure) {
+            // The handshake's last read can take text out of the socket too, for which no event then comes.
+            self.may_have_input |= tls.is_handshaking();
+            if let Err(error) = tls.advance(&self.socket) {
+                return self.fail(&error);
+            }
         }
         if !was_behind {
             return;
@@ -357,6 +378,9 @@ impl Connection {
 
     pub(crate) fn end_output(&mut self, output: Output) {
         self.note_served();
+        if self.output < output && !self.has_unsent() {
+            self.progressed_at = Instant::now();
+        }
         self.output = self.output.max(output);
         if self.output != Output::Open
             && self.unsent.is_empty()
@@ -368,7 +392,9 @@ impl Connection {
                 Err(error) => self.fail(&error),
             }
         }
-        if self.output == Output::ShutDown && !self.has_unsent() && self.failure.is_none() {
+        let stays_open =
+            self.output == Output::ShutDown || self.output == Output::Closed && self.must_linger();
+        if stays_open && !self.has_unsent() && self.failure.is_none() {
             _ = self.socket.shutdown(Shutdown::Write);
         }
     }
@@ -425,6 +451,9 @@ fn write_some(
     }
     Ok(written)
 }
+
+#[cfg(test)]
+mod tls_tests;
 
 #[cfg(test)]
 mod tests {

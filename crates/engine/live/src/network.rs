@@ -216,7 +216,7 @@ impl Network {
     pub(crate) fn end_output(&mut self, channel: Channel, output: Output) {
         let Some(connection) = self.connections.get_mut(&channel) else { return };
         connection.end_output(output);
-        if output == Output::Closed && connection.has_unsent() {
+        if output == Output::Closed && connection.must_linger() {
             self.lingering.insert(channel);
         } else if output == Output::Closed {
             self.remove(channel);

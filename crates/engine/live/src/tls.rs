@@ -57,6 +57,10 @@ impl TlsClient {
                 "no authority is trusted; name their file in SSL_CERT_FILE",
             ));
         }
+        TlsClient::trusting(roots, host)
+    }
+
+    pub(crate) fn trusting(roots: RootCertStore, host: &str) -> io::Result<TlsClient> {
         let builder = builder(ClientConfig::builder_with_provider).with_root_certificates(roots);
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         Ok(TlsClient { config: Arc::new(builder.with_no_client_auth()), name })

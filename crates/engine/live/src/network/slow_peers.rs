@@ -76,6 +76,7 @@ impl Network {
                 let reason = "it did not take the guest's last bytes in time";
                 self.give_up(channel, reason, &mut Inbox::default());
             } else {
+                self.connections.entry(channel).and_modify(|it| it.expect_tickets_for(patience));
                 self.end_output(channel, Output::Closed);
             }
         }
