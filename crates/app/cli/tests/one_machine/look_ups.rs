@@ -37,6 +37,10 @@ fn a_table_with_first_values_is_followed_and_any_other_once_it_is_named() {
             printf("sum %d\n", given[text[0]] + filled[text[2]] + decode(text[4]));
         }"#,
     );
+    for output in ["-oguest.elf", "--output=guest.elf"] {
+        folder.ok(&format!("{ROOT}/guests/kit/cc {output} guest.c"));
+        assert_eq!(sources(&folder, "echo 7+8+9", "24"), ["7"], "{output}");
+    }
     folder.ok(&format!("{ROOT}/guests/kit/cc -o guest.elf guest.c"));
     let follow = format!("{ROOT}/guests/kit/follow-look-ups guest.elf");
     assert_eq!(sources(&folder, "echo 7+8+9", "24"), ["7"]);
