@@ -74,7 +74,7 @@ pub fn matching_sources(
         return Err(refused("a query with a pattern must have exactly one term in `sources`"));
     };
     let mut matcher = Matcher::new(recording, &[&expression])?;
-    let (mut searched_bytes, mut rest) = (0, None);
+    let (mut searched_bytes, mut rest, mut times) = (0, None, None::<Range>);
     for event in recording.events(Side::Inputs, sources) {
         let event = event?;
         if searched_bytes > SEARCHED_BYTES_MAX || matcher.is_full() {
@@ -83,7 +83,19 @@ pub fn matching_sources(
             break;
         }
         searched_bytes += u64::from(event.len);
+        times.get_or_insert(Range::only(event.time.0)).last = event.time.0;
         matcher.take(&event, true)?;
+    }
+    let is_cut = all.events != Term::EVERYTHING.events || all.time != Term::EVERYTHING.time;
+    if let Some(times) = times.filter(|_| is_cut) {
+        let searched = Term {
+            events: Range {
+                last: rest.map_or(all.events.last, |it| it.events.first - 1),
+                ..all.events
+            },
+            ..all
+        };
+        matcher.found[0].add(&matches_at_edges(recording, searched, times, &expression)?);
     }
     let mut terms = terms_of(recording, &matcher.finish()[0], all)?;
     if !pattern.may_widen && (rest.is_some() || terms.len() > TERMS_MAX) {
@@ -97,6 +109,33 @@ pub fn matching_sources(
     }
     terms.extend(rest);
     Ok(Selector { terms })
+}
+
+/// A match can begin before the `searched` inputs, or end after them. `times` are those of the first and the last.
+fn matches_at_edges(
+    recording: &Recording,
+    searched: Term,
+    times: Range,
+    expression: &Expression,
+) -> Result<Vec<Range>, Error> {
+    let near = |time: u64| {
+        let first = time.saturating_sub(JOINED_NANOSECONDS_MAX).max(times.first);
+        let last = time.saturating_add(JOINED_NANOSECONDS_MAX).min(times.last);
+        Term { time: Range { first, last }, ..searched }
+    };
+    let (selector, mut edges) =
+        (Selector { terms: vec![near(times.first), near(times.last)] }, RunSet::default());
+    for event in recording.events(Side::Inputs, &selector) {
+        let event = event?;
+        edges.add(positions(event.position.0, 0..event.len as usize).as_slice());
+    }
+    let edges = edges.into_runs();
+    match matches_among(recording, &edges, &[expression]) {
+        Ok(found) => Ok(found[0].iter().flat_map(|run| run.clip(&edges)).collect()),
+        // The search itself has then ended early, so its terms may be wider than the matches.
+        Err(Error::TooLarge { .. }) => Ok(edges),
+        Err(error) => Err(error),
+    }
 }
 
 /// For each expression, ascending positions that it matches. Among the `wanted` positions they are complete.
@@ -355,6 +394,17 @@ mod tests {
                 let found = matches_among(&recording, &[wanted], &[&expression]).unwrap();
                 assert!(wanted.clip(&found[0]).next().is_some(), "in parts of {len}");
             }
+        }
+    }
+
+    #[test]
+    fn the_part_of_a_split_match_in_the_chosen_inputs_is_a_source() {
+        let parts = ["card=", "1", "23", "4;"].map(|text| (1, text.to_owned()));
+        let recording = echo(parts);
+        for (first, last, expected) in [(0, 0, ""), (0, 1, "1"), (2, 2, "23"), (1, 9, "1234")] {
+            let terms = vec![Term { events: Range { first, last }, ..Term::EVERYTHING }];
+            let sources = matching_sources(&recording, &Selector { terms }, &pattern(false));
+            assert_eq!(selected(&recording, &sources.unwrap()), expected, "{first} to {last}");
         }
     }
 
