@@ -124,6 +124,15 @@ impl Host for Node {
         read.await.map_err(refusal)
     }
 
+    async fn has_claim(&self, claim: &str) -> Result<bool, ApiError> {
+        let Ok(folder) = claim.parse() else { return Ok(false) };
+        self.storage
+            .catalog
+            .read_index(|index| index.claim(folder).is_some())
+            .await
+            .map_err(refusal)
+    }
+
     async fn standing(&self, watch: &SavedWatch) -> Result<Standing, ApiError> {
         let SavedWatch { token, user, created, .. } = watch;
         if self.tokens.stops_work(token, user, created / 1_000_000).await? {

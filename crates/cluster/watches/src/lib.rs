@@ -37,8 +37,10 @@ pub trait Host: Send + Sync {
     async fn registry_version(&self) -> Result<i64, ApiError>;
     /// At least the runs that have asked for these names, whoever may read them.
     async fn runs(&self, names: BTreeSet<&str>) -> Result<Vec<SavedRecording>, ApiError>;
+    /// Whether the cluster has this claim, under any name.
+    async fn has_claim(&self, claim: &str) -> Result<bool, ApiError>;
     async fn standing(&self, watch: &SavedWatch) -> Result<Standing, ApiError>;
-    /// Fails if what the last two have said may lack a change that was acknowledged.
+    /// Fails if what the last three have said may lack a change that was acknowledged.
     async fn confirm(&self) -> Result<(), ApiError>;
     fn may_read(&self, token: &Token, run: &SavedRecording) -> bool;
     /// Returns once the audit log says that the watch reads this run.

@@ -40,6 +40,8 @@ struct State {
     version: i64,
     /// By claim, the outputs that are kept.
     runs: BTreeMap<String, std::ops::Range<u64>>,
+    /// The claims that have got another name.
+    renamed: BTreeSet<String>,
     /// By claim and output.
     planted: BTreeSet<(String, u64)>,
     standing: Option<Standing>,
@@ -91,6 +93,10 @@ impl Host for FakeCluster {
             serde_json::from_value(run).unwrap()
         };
         Ok(self.with(|state| state.runs.clone()).into_iter().map(describe).collect())
+    }
+
+    async fn has_claim(&self, claim: &str) -> Result<bool, ApiError> {
+        Ok(self.with(|state| state.runs.contains_key(claim) || state.renamed.contains(claim)))
     }
 
     async fn standing(&self, _: &SavedWatch) -> Result<Standing, ApiError> {
@@ -375,4 +381,18 @@ async fn a_watch_waits_for_a_token_and_ends_for_good_with_its_access_or_its_room
     let bob = Token { user: "bob".into(), ..Token::default() };
     assert!(scene.registry().list(&bob, 0).await.unwrap().is_empty());
     assert_eq!(scene.registry().delete(&id, &bob).await.unwrap_err().code, ErrorCode::Forbidden);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_says_that_a_live_run_was_renamed_though_it_had_checked_all_of_it() {
+    let mut scene = Scene::new();
+    let id = scene.watch(r"card=(\d+)").await;
+    scene.grow("a", 20, []);
+    scene.pass(0).await;
+    assert_eq!(scene.kinds(&id).await, []);
+    scene
+        .cluster
+        .with(|state| (state.runs, state.renamed) = (BTreeMap::new(), ["a".into()].into()));
+    scene.pass(0).await;
+    assert_eq!(scene.kinds(&id).await, [AlertKind::Unread]);
 }

@@ -363,7 +363,7 @@ impl Watched {
         if self.log.room() == 0 {
             return self.end(&format!("it has raised {ALERTS_MAX} alerts")).await;
         }
-        self.forget_deleted(runs, now).await?;
+        self.forget_deleted(host, runs, now).await?;
         for run in runs {
             self.advance_in(run, host.may_read(token, run).then_some(token), now, due).await?;
         }
@@ -423,15 +423,21 @@ impl Watched {
         Ok(())
     }
 
-    /// A run that grew while no node looked may have had any outputs before it went.
-    async fn forget_deleted(&mut self, runs: &[SavedRecording], now: u64) -> Result<(), ApiError> {
+    /// A run that grew while no node looked may have had any outputs before it went. One that was renamed may go on growing.
+    async fn forget_deleted(
+        &mut self,
+        host: &dyn Host,
+        runs: &[SavedRecording],
+        now: u64,
+    ) -> Result<(), ApiError> {
         let present = HashSet::<&String>::from_iter(runs.iter().map(|run| &run.claim));
         let gone = self.progress.cursors.iter().filter(|(claim, _)| !present.contains(claim));
         for (claim, Cursor { next, is_final }) in Vec::from_iter(gone.map(|(a, b)| (a.clone(), *b)))
         {
             let was_checked =
                 |seen: &Seen| next >= seen.outputs && is_within(seen.looked_at, now, SAVE_PERIOD);
-            if !is_final && !self.seen.get(&claim).is_some_and(was_checked) {
+            let was_checked = self.seen.get(&claim).is_some_and(was_checked);
+            if !is_final && (!was_checked || host.has_claim(&claim).await?) {
                 let name = &self.log.watch.run_name;
                 let text = format!(
                     "A run of {name} was deleted or renamed. Any outputs from {next} on were not checked."
