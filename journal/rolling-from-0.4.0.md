@@ -3,7 +3,7 @@
 ## The problem
 
 The work after `87d7841e` was written as a part of 0.4.0, which had not been released. Then that commit became the release, and P58 promises a rolling upgrade from it.
-We and the tester of the operator's tools each read what the two programs write. Four things would have broken. They were found by reading, and we did not run the broken upgrade.
+We and the tester of the operator's tools each read what the two programs write. Four things would have broken. The tester then showed the first two on real programs, and the others were only read.
 
 | what the later code did | what would have followed |
 |---|---|
