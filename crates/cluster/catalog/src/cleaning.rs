@@ -9,6 +9,7 @@ use contrail_settings::{Fullness, Limits};
 use futures::FutureExt;
 
 use crate::state::{CLEANER_KEY, Folder, Seen, Stage};
+use crate::verdicts::Extent;
 use crate::{Catalog, Error, Findings, STEPS_PER_KEPT_PAST, UploadId, layout};
 
 /// A round lists the store, which is too dear to do much more often.
@@ -153,16 +154,28 @@ impl Catalog {
         Ok(())
     }
 
-    /// The only way to doom a folder that nobody deleted. That etcd calls it open proves nothing, but
-    /// the store's lack of a manifest does. False if it has one, or has changed since it was read.
+    /// The only way to doom a folder that nobody deleted. False if it may have been acknowledged, or has
+    /// changed since it was read.
     pub(crate) async fn doom_unacknowledged(
         &self,
         name: UploadId,
         folder: &Seen<Folder>,
     ) -> Result<bool, Error> {
         assert!(folder.value.stage.is_open());
-        Ok(self.manifests_in(name).await?.is_empty()
+        Ok(!self.may_have_been_acknowledged(name, &folder.value).await?
             && self.change([folder.unchanged()], folder.doom(name)).await?)
+    }
+
+    /// That etcd calls a folder open proves nothing. Nor does the lack of one object, which the store may
+    /// have lost. So any trace of a save counts: a manifest, a saved label or a renewal.
+    pub(crate) async fn may_have_been_acknowledged(
+        &self,
+        name: UploadId,
+        folder: &Folder,
+    ) -> Result<bool, Error> {
+        Ok(folder.label.version > 0
+            || !self.manifests_in(name).await?.is_empty()
+            || self.stored_labels(name).await?.extent != Extent::default())
     }
 }
 

@@ -37,6 +37,9 @@ pub enum Error {
         upload.chunk(*chunk)
     )]
     DamagedRun { upload: UploadId, chunk: ChunkHash },
+    /// No repeat gets past this, unlike [`Error::Store`].
+    #[error("the store has lost or damaged {0}")]
+    Lost(String),
     #[error("this belongs to {0}; only that user or an administrator may change it")]
     NotOwner(String),
     #[error("you have no upload of recording {0}")]

@@ -22,7 +22,7 @@
 //!
 //! 1. A change names its claim and the version that it replaces, so a late request undoes nothing.
 //! 2. etcd may have lost writes, so a folder is reconciled with the store before any change.
-//! 3. A folder that has a manifest is doomed only by its deletion or its age. A rebuild only adds.
+//! 3. A folder that has a manifest or a saved label is doomed only by its deletion or its age. A rebuild only adds.
 //! 4. An acknowledgement hashes the chunks that it did not receive itself, and renews the claim's age.
 //! 5. An acknowledgement leaves a mark in the store. Nothing is answered from an etcd that lacks it.
 //!

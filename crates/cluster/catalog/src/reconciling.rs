@@ -7,7 +7,7 @@
 use crate::quota::Room;
 use crate::state::{FirstLabel, Folder, Seen, Stage};
 use crate::uploading::Contents;
-use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, UploadId};
 
 /// A manifest that the store has, and etcd has not.
 struct Unentered {
@@ -50,6 +50,13 @@ impl Catalog {
             let Some(Unentered { contents, is_final }) =
                 self.unentered_manifest(name, &folder.value).await?
             else {
+                // A label gets a version only once its folder has a manifest.
+                if folder.value.stage.is_open() && folder.value.label.version > 0 {
+                    let Label { name, owner, .. } = &folder.value.label;
+                    return Err(Error::Lost(format!(
+                        "the manifest of {name}, which belongs to {owner}; all else of it is kept"
+                    )));
+                }
                 return Ok(None);
             };
             let new_chunks = self.new_chunks(name, &folder.value, &contents).await?;

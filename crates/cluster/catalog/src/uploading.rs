@@ -222,13 +222,13 @@ impl Catalog {
         Err(Error::Contended)
     }
 
-    /// The saved claim into which an open upload is to be merged. One that has a manifest is never
-    /// merged, since it may have been acknowledged.
+    /// The saved claim into which an open upload is to be merged. One that may have been
+    /// acknowledged is never merged.
     async fn twin_of(&self, upload: UploadId, folder: &Folder) -> Result<Option<UploadId>, Error> {
         let Some(id) = folder.recording.filter(|_| folder.stage.is_open()) else { return Ok(None) };
         let twin = self.claim_of(id, &folder.label.owner, Some(&folder.label.name)).await?;
         let Some(twin) = twin.filter(|twin| twin.folder != upload) else { return Ok(None) };
-        Ok(self.manifests_in(upload).await?.is_empty().then_some(twin.folder))
+        Ok((!self.may_have_been_acknowledged(upload, folder).await?).then_some(twin.folder))
     }
 
     pub async fn put_chunk(

@@ -130,7 +130,14 @@ impl Catalog {
             self.folder(id).await?.filter(|it| it.value.stage.is_open() && it.value.is_spooled)
         {
             check(&folder.value.label)?;
-            if !(self.doom_unacknowledged(id, &folder).await? && self.bury(id).await?) {
+            let is_dismissed = if self.may_have_been_acknowledged(id, &folder.value).await? {
+                // What is left of a damaged run stays, and is only no longer waited for.
+                let kept = Folder { is_spooled: false, ..folder.value.clone() };
+                self.change([folder.unchanged()], [folder.replace(&kept)]).await?
+            } else {
+                self.doom_unacknowledged(id, &folder).await? && self.bury(id).await?
+            };
+            if !is_dismissed {
                 return Err(Error::Contended);
             }
         }

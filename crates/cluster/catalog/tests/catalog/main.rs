@@ -17,6 +17,7 @@ mod index;
 mod kept;
 mod large_manifests;
 mod lone_etcd;
+mod lost_objects;
 mod memory;
 mod mending;
 mod names;

@@ -488,6 +488,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         | Error::BadManifest(_)
         | Error::OtherRecording { .. }
         | Error::ForeignChunk { .. }
+        | Error::Lost(_)
         | Error::Damaged { .. } => ErrorCode::BadRecording,
         Error::DamagedRun { .. } => ErrorCode::DamagedRun,
         Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
