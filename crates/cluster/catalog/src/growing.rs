@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use crate::expired_ids;
 use crate::layout::has_stamped_tail;
 use crate::state::{
-    Folder, OPERATIONS_AT_ONCE, Seen, Stage, asked_key, encode, fresh_key, growth_key, kept_key,
+    Folder, OPERATIONS_AT_ONCE, Seen, Stage, asked_key, fresh_key, growth_key, kept_key,
     length_key, present, put, recording_in, unpinned,
 };
 use crate::tails::Relation;
@@ -58,11 +58,11 @@ impl Catalog {
         self.check_chunks(upload, &new_chunks).await?;
         self.keep_new_tail(upload, &own.value, contents).await?;
         if own.value.stage.is_open() {
-            self.store.put(&upload.label(), encode(&own.value.label).into()).await?;
+            self.store_first_label(upload, &own.value).await?;
         }
         let length = self.dated_length(upload, &own.value, contents).await?;
         let manifest = upload.growing_manifest(&length);
-        self.store.put(&upload.length(length.id), encode(&length).into()).await?;
+        self.put_json(&upload.length(length.id), &length).await?;
         self.store.put(&manifest, contents.manifest.stored().clone().into()).await?;
         let entry = self.commit_with_copies(upload, own, contents).await?;
         if entry.is_some() {

@@ -7,12 +7,11 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use contrail_etcd::{KeyValue, TxnOp};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::de::DeserializeOwned;
 
 use crate::state::{
-    Folder, KEPT, OPERATIONS_AT_ONCE, Seen, absent, encode, folder_key, kept_key, pins_key,
+    Folder, KEPT, OPERATIONS_AT_ONCE, Seen, absent, folder_key, kept_key, pins_key,
     present, put, unix_seconds,
 };
 use crate::{Catalog, Error, Length, UploadId, claim_of};
@@ -36,12 +35,11 @@ impl Catalog {
             queries.extend(self.etcd.list(&prefix).await?.iter().filter_map(query));
         }
         queries.extend(self.read_notice::<String>(&folder.kept_for()).await?);
-        self.store.put(&folder.kept_for(), encode(&queries).into()).await?;
+        self.put_json(&folder.kept_for(), &queries).await?;
         lengths.extend(self.read_notice::<Length>(&folder.kept_notice()).await?);
         let mut seen = HashSet::new();
         lengths.retain(|length| seen.insert(length.id));
-        self.store.put(&folder.kept_notice(), encode(&lengths).into()).await?;
-        Ok(())
+        self.put_json(&folder.kept_notice(), &lengths).await
     }
 
     /// In this order, since lengths move from the catalog to the kept ones.

@@ -1,4 +1,4 @@
-//! Names, tags, holds and readers, and keeping a label's changes in the store for a rebuild.
+//! Changing names, tags, holds and readers.
 
 use std::collections::BTreeMap;
 
@@ -6,8 +6,7 @@ use contrail_etcd::TxnOp;
 use contrail_recording::RecordingId;
 
 use crate::quota::Room;
-use crate::series::Series;
-use crate::state::{Folder, Seen, Stage, absent, encode, name_key, number_after, put};
+use crate::state::{Folder, Seen, Stage, absent, name_key, number_after, put};
 use crate::{ATTEMPTS_MAX, Catalog, ClaimVersion, Entry, Error, Label, UploadId, User};
 
 const NAME_BYTES_MAX: usize = 200;
@@ -114,6 +113,7 @@ impl Catalog {
         change: impl Fn(&Label) -> Result<Label, Error>,
     ) -> Result<Entry, Error> {
         self.choose(id, &target.into(), user).await?;
+        let change = |label: &Label| change(label).map(|it| Label { is_stand_in: false, ..it });
         let changed = self.relabel(target.claim, Fence::Version(target), user, change).await?;
         changed.ok_or(Error::UnknownRecording(id))
     }
@@ -193,14 +193,6 @@ impl Catalog {
         Ok(Some(entry))
     }
 
-    /// Call it once etcd has the label, so that a version has only one content. Older versions go.
-    pub(crate) async fn store_label(&self, folder: UploadId, label: &Label) -> Result<(), Error> {
-        if label.version > 0 {
-            self.put_newest(Series::Labels, folder, label.version, encode(label).into()).await?;
-        }
-        Ok(())
-    }
-
     /// Frees the claim's name if by the store's word it has another, or is deleted. All such names must
     /// be free before any label is adopted, since claims may have exchanged them.
     pub(crate) async fn vacate_lost_name(&self, name: UploadId) -> Result<(), Error> {
@@ -210,8 +202,7 @@ impl Catalog {
             return self.condemn(name, &folder).await;
         };
         let known = &folder.value.label;
-        let text = self.read(&name.later_label(stored.extent.version)).await?;
-        let label = text.and_then(|text| serde_json::from_slice::<Label>(&text).ok());
+        let label = self.stored_label(name, stored.extent.version).await?;
         if label.is_some_and(|label| label.version > known.version && label.name != known.name) {
             let label =
                 Label { version: known.version, ..self.with_free_name(name, &folder.value).await? };
@@ -221,25 +212,14 @@ impl Catalog {
         Ok(())
     }
 
-    /// Tries to give etcd a newer label that the store has. The writes that etcd lost may also have
+    /// Tries to give etcd a label that comes from the store. The writes that etcd lost may also have
     /// renewed the claim, so its age begins again.
-    pub(crate) async fn adopt_label(
+    pub(crate) async fn enter_label(
         &self,
         name: UploadId,
         folder: &Seen<Folder>,
-        stored_version: u64,
+        label: Label,
     ) -> Result<(), Error> {
-        let stored = match self.read_json::<Label>(&name.later_label(stored_version)).await {
-            // etcd has no copy either, and a recording is worth more than its label.
-            Err(error @ Error::Unreadable { .. }) if folder.value.stage.is_open() => {
-                tracing::error!(%error, "a claim gets its first name again, a hold and no readers");
-                let (readers, first) = (Some(Vec::new()), folder.value.label.clone());
-                Some(Label { readers, is_held: true, version: stored_version, ..first })
-            }
-            stored => stored?,
-        };
-        // If it is gone, there is a newer one.
-        let Some(label) = stored else { return Ok(()) };
         let mut adopted = Folder { label, aging_since: None, ..folder.value.clone() };
         if adopted.stage == Stage::Saved && adopted.label.name != folder.value.label.name {
             adopted.label = self.with_free_name(name, &adopted).await?;

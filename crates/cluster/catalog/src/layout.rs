@@ -41,7 +41,6 @@ use contrail_recording::{ChunkHash, MANIFEST_NAME, Prefix, RecordingId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
-use serde::de::DeserializeOwned;
 
 use crate::series::Series;
 use crate::{Catalog, Error, Length, Revocation, UploadId};
@@ -227,25 +226,6 @@ impl UploadId {
 impl Catalog {
     pub(crate) async fn read(&self, path: &Path) -> Result<Option<Bytes>, Error> {
         optional(async { self.store.get(path).await?.bytes().await }.await)
-    }
-
-    pub(crate) async fn read_json<T: DeserializeOwned>(
-        &self,
-        path: &Path,
-    ) -> Result<Option<T>, Error> {
-        let unreadable = |problem| Error::Unreadable { key: path.to_string(), problem };
-        self.read(path)
-            .await?
-            .map(|text| serde_json::from_slice(&text).map_err(unreadable))
-            .transpose()
-    }
-
-    /// Like [`Catalog::read_json`], but an unreadable object counts as none.
-    pub(crate) async fn read_if_sound<T: DeserializeOwned>(
-        &self,
-        path: &Path,
-    ) -> Result<Option<T>, Error> {
-        Ok(self.read(path).await?.and_then(|text| serde_json::from_slice(&text).ok()))
     }
 
     pub(crate) async fn size(&self, path: &Path) -> Result<Option<u64>, Error> {

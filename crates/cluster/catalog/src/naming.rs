@@ -60,7 +60,7 @@ impl Catalog {
     }
 
     /// A run that gives up its name gets a new label, which must not be made from one that the store has
-    /// replaced. `None` for another user's folder, and for one whose newest label is damaged.
+    /// replaced. `None` for another user's folder.
     async fn current_folder_of(
         &self,
         owner: &str,
@@ -69,10 +69,7 @@ impl Catalog {
         if self.folder(name).await?.is_none_or(|folder| folder.value.label.owner != owner) {
             return Ok(None);
         }
-        match self.reconcile(name).await {
-            Err(Error::Unreadable { .. }) => Ok(None),
-            outcome => outcome,
-        }
+        self.reconcile(name).await
     }
 
     async fn supersedes(

@@ -122,7 +122,16 @@ impl Catalog {
             false => HashMap::new(),
         };
         let rebuild = |name| async move {
-            (name, self.rebuild_folder(survey, name, inventories.get(&name)).await)
+            let outcome = self.rebuild_folder(survey, name, inventories.get(&name)).await;
+            let label = match (survey.known.get(&name), &outcome) {
+                (_, Ok(Some(entry))) => Some(&entry.label).filter(|label| label.is_stand_in),
+                (known, _) => known.and_then(|folder| folder.value.label_unless_doomed()),
+            };
+            let checked = match label {
+                Some(label) => self.check_stored_label(name, label).await,
+                None => Ok(()),
+            };
+            (name, outcome.and_then(|restored| checked.map(|()| restored)))
         };
         stream::iter(group.to_vec()).map(rebuild).buffered(FOLDERS_AT_ONCE).collect().await
     }
@@ -163,11 +172,6 @@ impl Catalog {
                     self.shut_out_readers(name, folder.label.version).await?;
                     return Err(error);
                 }
-            } else if survey.stored_version(name) < folder.label.version
-                // The survey may have missed a newer label.
-                && let Some(folder) = self.reconcile(name).await?
-            {
-                self.store_label(name, &folder.value.label).await?;
             } else if survey.over_by(name).is_some() && folder.over_by.is_none() {
                 self.reconcile(name).await?;
             }
@@ -223,7 +227,7 @@ impl Catalog {
         if survey.deleted.contains(&name) {
             return Ok(None);
         }
-        let label = self.read_json::<Label>(&name.later_label(extent.version)).await;
+        let label = self.stored_label(name, extent.version).await;
         let Ok(Some(label)) = label else { return Ok(None) };
         let turn = self.turns.for_listed_restore(manifest_bytes).await;
         let Some(manifest) = self.read(&name.manifest()).await? else { return Ok(None) };
@@ -274,6 +278,12 @@ impl Survey {
         self.known.get(&name).is_some_and(|folder| {
             self.deleted.contains(&name) || self.stored_version(name) > folder.value.label.version
         })
+    }
+}
+
+impl Folder {
+    fn label_unless_doomed(&self) -> Option<&Label> {
+        (self.stage != Stage::Doomed).then_some(&self.label)
     }
 }
 

@@ -71,7 +71,10 @@ impl Catalog {
             self.check_writable(name).await?;
             self.check_chunks(name, &new_chunks).await?;
             if let Some(entry) = self.commit(name, &folder, &contents).await? {
-                self.store_label(name, &entry.label).await?;
+                // A stand-in leaves the true label in place, which may yet be repaired.
+                if !entry.label.is_stand_in {
+                    self.store_label(name, &entry.label).await?;
+                }
                 self.restore_lengths(name).await?;
                 return Ok(Some(entry));
             }
@@ -110,15 +113,14 @@ impl Catalog {
 
     /// Makes a folder that etcd does not know into an open upload, to be restored or abandoned.
     pub(crate) async fn register_stray(&self, name: UploadId) -> Result<(), Error> {
-        let label = self.read(&name.label()).await?;
-        // A recording is worth more than its label.
-        let FirstLabel { label, is_spooled } =
-            label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
-        let folder = Folder {
-            may_be_acknowledged: !self.manifests_in(name).await?.is_empty(),
-            is_spooled,
-            ..Folder::new(None, label)
-        };
+        let first = self.read_if_sound::<FirstLabel>(&name.label()).await?;
+        let may_be_acknowledged = !self.manifests_in(name).await?.is_empty();
+        // A recording is worth more than its label. Any later one that the store has replaces this.
+        let FirstLabel { label, is_spooled } = first.unwrap_or_else(|| {
+            let label = if may_be_acknowledged { Label::default().stand_in(0) } else { Label::default() };
+            FirstLabel { label, ..FirstLabel::default() }
+        });
+        let folder = Folder { may_be_acknowledged, is_spooled, ..Folder::new(None, label) };
         self.register(name, &folder, Room::default()).await.map(drop)
     }
 

@@ -7,8 +7,7 @@
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::state::encode;
-use crate::{ATTEMPTS_MAX, Catalog, Error, UploadId};
+use crate::{Catalog, Error, UploadId};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Series {
@@ -55,29 +54,19 @@ impl Catalog {
         let newest = older.iter().filter_map(|path| series.number_in(path)).fold(number, u64::max);
         older.retain(|path| series.number_in(path).is_some_and(|other| other < number));
         if !older.is_empty() {
-            self.store.put(&series.pointer(folder), encode(&newest).into()).await?;
+            self.put_json(&series.pointer(folder), &newest).await?;
         }
         self.remove(older).await
     }
 
-    /// `listed` is the greatest number in a listing that has ended.
+    /// `listed` is the greatest number in a listing that has ended. A pointer is written after the object
+    /// that it names, so its number counts even if the store has lost that object.
     pub(crate) async fn newest_number(
         &self,
         series: Series,
         folder: UploadId,
         listed: u64,
     ) -> Result<u64, Error> {
-        let mut absent = listed;
-        for _ in 0..ATTEMPTS_MAX {
-            let pointer = self.read(&series.pointer(folder)).await?;
-            let number = pointer.and_then(|text| serde_json::from_slice(&text).ok());
-            // An object that is gone though its pointer has not moved on was lost, and not replaced.
-            let Some(number) = number.filter(|&number| number > absent) else { return Ok(listed) };
-            if self.head(&series.path(folder, number)).await?.is_some() {
-                return Ok(number);
-            }
-            absent = number;
-        }
-        Err(Error::Contended)
+        Ok(self.read_if_sound(&series.pointer(folder)).await?.unwrap_or(0).max(listed))
     }
 }

@@ -126,6 +126,10 @@ pub struct Label {
     pub is_held: bool,
     /// Zero until the folder is saved, and greater after each change.
     pub version: u64,
+    /// Whether it takes the place of a label that the store has lost or damaged. It is then held, and has no
+    /// readers. The owner's next change ends that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_stand_in: bool,
 }
 
 /// What the store knows of an upload from its beginning.

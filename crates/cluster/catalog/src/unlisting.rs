@@ -49,8 +49,7 @@ impl Catalog {
         id: RecordingId,
     ) -> Result<(), Error> {
         // One that cannot be read leaves its tail to the expiry of the run's start, or of the run.
-        let stored = self.read(&name.length(id)).await?;
-        let length = stored.and_then(|text| serde_json::from_slice::<Length>(&text).ok());
+        let length = self.read_if_sound::<Length>(&name.length(id)).await?;
         let mut paths = vec![name.tail_prefix(id), name.lasting_notice(id)];
         if let Some(length) = length {
             let own = Some(Stamp::Copy(length.facts.instructions));

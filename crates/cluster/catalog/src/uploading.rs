@@ -16,7 +16,7 @@ use crate::growing::OtherManifests;
 use crate::older_nodes::LAST_FORMAT_OF_OLDER_NODES;
 use crate::quota::weight;
 use crate::space::Purpose;
-use crate::state::{FirstLabel, Folder, Seen, Stage, encode, length_key, put, unix_milliseconds};
+use crate::state::{Folder, Seen, Stage, encode, length_key, put, unix_milliseconds};
 use crate::tails::Relation;
 use crate::turns::{Turn, USUAL_MANIFEST_BYTES_MAX};
 use crate::upload_keys::Keyed;
@@ -131,7 +131,7 @@ impl Catalog {
         upload: UploadId,
         folder: &Folder,
     ) -> Result<UploadId, Error> {
-        let &Folder { recording, ref label, is_spooled, .. } = folder;
+        let &Folder { recording, ref label, .. } = folder;
         self.check_durability().await?;
         if let Some(id) = recording
             && let Some(entry) = self.claim_of(id, &user.name, Some(&label.name)).await?
@@ -145,11 +145,8 @@ impl Catalog {
             self.store.put(&layout::write_probe(), PutPayload::new()).await?;
         }
         for _ in 0..BEGIN_ATTEMPTS_MAX {
-            if let Some((upload, label)) = self.resume_or_register(user, upload, folder).await? {
-                // So that a rebuild gives the folder back to its owner, however little it has by then.
-                self.store
-                    .put(&upload.label(), encode(&FirstLabel { label, is_spooled }).into())
-                    .await?;
+            if let Some((upload, open)) = self.resume_or_register(user, upload, folder).await? {
+                self.store_first_label(upload, &open).await?;
                 self.mark_change(upload, |_| true).await?;
                 return Ok(upload);
             }
@@ -163,7 +160,7 @@ impl Catalog {
         user: &User,
         upload: UploadId,
         new: &Folder,
-    ) -> Result<Option<(UploadId, Label)>, Error> {
+    ) -> Result<Option<(UploadId, Folder)>, Error> {
         let (recording, label) = (new.recording, &new.label);
         let holdings = self.holdings(user).await?;
         let own = &holdings.own;
@@ -178,7 +175,7 @@ impl Catalog {
         // The try before may have worked, though etcd said otherwise.
         let found = open.iter().find(|(name, folder)| *name == upload || resumes(&folder.value));
         if let Some((name, folder)) = found {
-            return Ok(Some((*name, folder.value.label.clone())));
+            return Ok(Some((*name, folder.value.clone())));
         }
         if open.len() >= OPEN_UPLOADS_PER_USER_MAX {
             return match self.make_way_for(label, &open).await? {
@@ -188,7 +185,7 @@ impl Catalog {
         }
         let room = self.check_weight(user, &holdings, weight(label))?;
         self.check_room_for_tombstone(user, own).await?;
-        Ok(self.register(upload, new, room).await?.then(|| (upload, label.clone())))
+        Ok(self.register(upload, new, room).await?.then(|| (upload, new.clone())))
     }
 
     /// Chunks that need not be sent again. Of a very large upload, these are only the first.
@@ -478,8 +475,7 @@ impl Catalog {
                 return self.merge_into(twin, user, upload, own, contents).await;
             }
             has_old_chunks |= !self.manifests_in(upload).await?.is_empty();
-            let first = FirstLabel { label: label.clone(), is_spooled: own.value.is_spooled };
-            self.store.put(&upload.label(), encode(&first).into()).await?;
+            self.store_first_label(upload, &own.value).await?;
         }
         if saved.is_none() {
             self.check_no_other_manifest(upload, contents).await?;

@@ -7,10 +7,9 @@
 
 use contrail_etcd::TxnOp;
 use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{FOLDERS_PER_PAGE, Folder, Seen, WAITING, absent, encode, put};
+use crate::state::{FOLDERS_PER_PAGE, Folder, Seen, WAITING, absent, put};
 use crate::{Catalog, Error, Label, UploadId, User, layout};
 
 /// No quota counts them. Runs that ask at once can pass this by their number.
@@ -207,7 +206,7 @@ impl Catalog {
         let known = self.find_waiting(run).await?;
         let Some(known) = known.filter(|it| !it.value.is_stored) else { return Ok(()) };
         let stored = WaitingRun { is_stored: true, ..known.value.clone() };
-        self.store.put(&run.id.waiting_notice(), encode(&stored).into()).await?;
+        self.put_json(&run.id.waiting_notice(), &stored).await?;
         self.change([known.unchanged()], [put(run.key(), &stored)]).await?;
         self.leave_mark().await
     }

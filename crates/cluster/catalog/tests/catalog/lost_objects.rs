@@ -1,12 +1,50 @@
 //! A store that has lost or damaged one object of a folder's metadata. That is never taken for an object
 //! that was not written: it is reported, it closes access, and nothing is deleted because of it.
 
-use contrail_catalog::{Entry, LabelChange};
+use contrail_catalog::{Entry, Label, LabelChange};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::fixture::{Commands, Fixture, Sample, hold, named, user};
+use crate::rollback::expire;
+
+/// Gives what the store has in place of an object's text.
+type Damage = fn(String) -> Option<String>;
+
+/// None of these can be corrected.
+const LABEL_DAMAGES: [Damage; 5] = [
+    |_| None,
+    |_| Some(String::new()),
+    |_| Some("{}".into()),
+    |text| Some(text[..text.len() / 2].into()),
+    |text| Some(text.replace("user:tim", "everyone")),
+];
+
+async fn text_of(fixture: &Fixture, path: &Path) -> String {
+    let bytes = fixture.store.get(path).await.unwrap().bytes().await.unwrap();
+    String::from_utf8(bytes.into()).unwrap()
+}
+
+async fn damage(fixture: &Fixture, path: &Path, damage: Damage) {
+    match damage(text_of(fixture, path).await) {
+        Some(text) => drop(fixture.store.put(path, text.into()).await.unwrap()),
+        None => fixture.store.delete(path).await.unwrap(),
+    }
+}
+
+/// A claim that is held, and shared with Tim alone. Also gives the path of its label.
+async fn held_for_tim(fixture: &Fixture, sample: &Sample) -> (Entry, Path) {
+    let (catalog, ada) = (&fixture.catalog, user("ada"));
+    catalog.relabel_named(sample.id, None, &ada, &hold(true)).await.unwrap();
+    let claim = catalog.share_named(sample.id, None, &ada, vec!["user:tim".into()]).await.unwrap();
+    let path = format!("labels/{}/{:020}", claim.folder, claim.label.version);
+    (claim, path.into())
+}
+
+async fn label_of(fixture: &Fixture, claim: &Entry) -> Label {
+    fixture.catalog.entry(claim.folder).await.unwrap().unwrap().label
+}
 
 async fn paths_under(fixture: &Fixture, prefix: String) -> Vec<Path> {
     let objects = fixture.store.list(Some(&prefix.into()));
@@ -64,4 +102,115 @@ async fn a_live_run_whose_manifest_is_lost_is_kept_even_if_it_is_dismissed() {
     assert_eq!(fixture.contents().await, rest);
     // Its recorder's next save brings it back.
     assert_eq!(lengths[1].send(catalog, upload).await.unwrap().label, claim.label);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_whose_label_is_lost_or_altered_is_private_held_and_reported() {
+    let mut fixture = Fixture::with_one_member().await;
+    for (sample, is_live) in [(Sample::new(1), false), (Sample::lengths(0, 1).remove(0), true)] {
+        for (kind, how) in LABEL_DAMAGES.into_iter().enumerate() {
+            fixture.reset().await;
+            let catalog = &fixture.catalog;
+            sample.begin_run(catalog).await;
+            let while_public = fixture.back_up().await;
+            let (claim, path) = held_for_tim(&fixture, &sample).await;
+            let sound = text_of(&fixture, &path).await;
+            damage(&fixture, &path, how).await;
+
+            for backup in [while_public, Vec::new()] {
+                fixture.restore(backup).await;
+                for _ in 0..3 {
+                    assert_reported(&fixture, &claim).await;
+                    expire(catalog).await;
+                    let Label { owner, readers, is_held, .. } = label_of(&fixture, &claim).await;
+                    let expected = ("ada", Some(Vec::new()), true);
+                    assert_eq!((&*owner, readers, is_held), expected, "{kind}, live: {is_live}");
+                }
+            }
+            fixture.store.put(&path, sound.into()).await.unwrap();
+            assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
+            assert_eq!(label_of(&fixture, &claim).await, claim.label);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_owners_next_change_replaces_a_lost_label_for_good() {
+    let (fixture, sample) = (Fixture::with_one_member().await, Sample::new(1));
+    let catalog = &fixture.catalog;
+    sample.upload(catalog).await.unwrap();
+    let (claim, path) = held_for_tim(&fixture, &sample).await;
+    fixture.store.delete(&path).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    assert_reported(&fixture, &claim).await;
+    let released = catalog.relabel_named(sample.id, None, &user("ada"), &hold(false)).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
+    assert_eq!(label_of(&fixture, &claim).await, released.label);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_label_is_stored_again_while_etcd_has_it() {
+    let (fixture, sample) = (Fixture::with_one_member().await, Sample::new(1));
+    sample.upload(&fixture.catalog).await.unwrap();
+    let (_, path) = held_for_tim(&fixture, &sample).await;
+    let sound = text_of(&fixture, &path).await;
+    let flip: Damage = |text| Some(text.replace("user:tim", "user:tym"));
+    let unseal: Damage = |text| Some(text.trim_end().into());
+    for how in LABEL_DAMAGES.into_iter().chain([flip, unseal]) {
+        damage(&fixture, &path, how).await;
+        assert_eq!(fixture.catalog.clean(0).await.unwrap().problems, [""; 0]);
+        assert_eq!(text_of(&fixture, &path).await, sound);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_changes_no_label_and_no_length() {
+    let (fixture, lengths) = (Fixture::with_one_member().await, Sample::lengths(0, 2));
+    let catalog = &fixture.catalog;
+    let upload = lengths[0].begin_run(catalog).await;
+    lengths[1].send(catalog, upload).await.unwrap();
+    let (_, label) = held_for_tim(&fixture, &lengths[1]).await;
+    let first = catalog.describe(lengths[0].id).await.unwrap();
+    let length = format!("recordings/{upload}/lengths/{}", lengths[0].id).into();
+    for path in [label, length, format!("pointers/{upload}/label").into()] {
+        let sound = text_of(&fixture, &path).await.into_bytes();
+        // A sample, which reaches the keys, the values and the checksum. The checksum's own test flips every bit.
+        for place in (0..sound.len()).step_by(sound.len() / 20) {
+            let mut flipped = sound.clone();
+            flipped[place] ^= 1;
+            fixture.store.put(&path, flipped.into()).await.unwrap();
+            fixture.restore(Vec::new()).await;
+            assert_eq!(catalog.rebuild().await.unwrap().problems, [""; 0]);
+            assert_eq!(catalog.describe(lengths[0].id).await.unwrap(), first, "{path} at {place}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn labels_open_with_and_without_their_checksums() {
+    let (fixture, sample) = (Fixture::with_one_member().await, Sample::new(1));
+    sample.upload(&fixture.catalog).await.unwrap();
+    let (claim, path) = held_for_tim(&fixture, &sample).await;
+    // As a node of 0.4.0 reads it, and then as it writes it.
+    let label: Label = serde_json::from_str(&text_of(&fixture, &path).await).unwrap();
+    assert_eq!(label, claim.label);
+    fixture.store.put(&path, serde_json::to_vec(&label).unwrap().into()).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    assert_eq!(fixture.catalog.clean(0).await.unwrap().restored, [claim]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_that_has_no_label_left_is_private_and_held() {
+    let (fixture, sample) = (Fixture::with_one_member().await, Sample::new(1));
+    let claim = sample.upload(&fixture.catalog).await.unwrap();
+    let mut labels = paths_under(&fixture, format!("labels/{}", claim.folder)).await;
+    labels.push(format!("recordings/{}/label.json", claim.folder).into());
+    for label in labels {
+        fixture.store.delete(&label).await.unwrap();
+    }
+    fixture.restore(Vec::new()).await;
+    assert_reported(&fixture, &claim).await;
+    let Label { readers, is_held, .. } = label_of(&fixture, &claim).await;
+    assert_eq!((readers, is_held), (Some(Vec::new()), true));
 }
