@@ -10,7 +10,7 @@ use futures::FutureExt;
 
 use crate::state::{CLEANER_KEY, Folder, Seen, Stage};
 use crate::verdicts::Extent;
-use crate::{Catalog, Error, Findings, STEPS_PER_KEPT_PAST, UploadId, layout};
+use crate::{Catalog, Error, Findings, STEPS_PER_KEPT_PAST, UploadId, between_rebuilds, layout};
 
 /// A round lists the store, which is too dear to do much more often.
 const ROUND_MAX: Duration = Duration::from_secs(600);
@@ -26,11 +26,11 @@ impl Catalog {
         tokio::join!(
             self.watch_space(),
             self.keep_renewing(retention),
-            self.take_turns_at_cleaning(limits)
+            self.take_turns_at_cleaning(&limits)
         );
     }
 
-    async fn take_turns_at_cleaning(&self, limits: Limits) {
+    async fn take_turns_at_cleaning(&self, limits: &Limits) {
         let abandoned_after = Duration::from_secs(limits.abandoned_upload_seconds);
         let retention = limits.recording_retention_seconds.map(Duration::from_secs);
         let kept_past = limits.kept_past_seconds.map(Duration::from_secs);
@@ -51,23 +51,28 @@ impl Catalog {
             if attempt("begin a round", begin).await != Some(true) {
                 continue;
             }
-            // Only the store may know that a troubled folder is held, or has grown. So nothing expires without this.
-            if let Some(findings) =
-                attempt("clean the folders", self.clean_folders(idle_rounds_max)).await
-            {
-                findings.log();
-                let (step, troubled) = (2 * round, &findings.troubled);
-                if let Some(retention) = retention {
-                    attempt("expire recordings", self.expire(retention, step, troubled)).await;
-                }
-                if let Some(kept) = kept_past {
-                    attempt("expire the past of runs", self.expire_pasts(kept, step, troubled))
-                        .await;
-                }
-            }
-            attempt("store the ages", self.store_ages()).await;
-            _ = self.clean_rest().await;
+            let round = self.clean_and_expire(limits, idle_rounds_max, 2 * round);
+            between_rebuilds(self.believed_era(), round).await;
         }
+    }
+
+    /// The catalog's clock moves on by no more than `step`.
+    async fn clean_and_expire(&self, limits: &Limits, idle_rounds_max: u32, step: Duration) {
+        // Only the store may know that a troubled folder is held, or has grown. So nothing expires without this.
+        if let Some(findings) =
+            attempt("clean the folders", self.clean_folders(idle_rounds_max)).await
+        {
+            findings.log();
+            let troubled = &findings.troubled;
+            if let Some(retention) = limits.recording_retention_seconds.map(Duration::from_secs) {
+                attempt("expire recordings", self.expire(retention, step, troubled)).await;
+            }
+            if let Some(kept) = limits.kept_past_seconds.map(Duration::from_secs) {
+                attempt("expire the past of runs", self.expire_pasts(kept, step, troubled)).await;
+            }
+        }
+        attempt("store the ages", self.store_ages()).await;
+        _ = self.clean_rest().await;
     }
 
     /// One round, without the expiries. Each kind of object is cleaned though another has failed.

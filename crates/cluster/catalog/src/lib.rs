@@ -101,9 +101,11 @@ mod upload_keys;
 mod uploading;
 mod verdicts;
 mod waiting;
+mod write_guard;
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
 use contrail_etcd::{Compare, CompareOp, Etcd, GetOptions, KeyValue, TxnOp};
@@ -141,6 +143,7 @@ use crate::turns::ManifestTurns;
 pub use crate::turns::{MANIFESTS_BYTES_MAX, bytes_to_finish};
 use crate::upload_keys::KeysHeard;
 pub use crate::uploading::{Role, User};
+pub use crate::write_guard::between_rebuilds;
 
 /// What a node keeps of the names of chunks: for its clients, and for its tasks.
 pub const CHUNK_NAMES_BYTES: u64 = 2 * reading::CHUNK_NAMES_BYTES_MAX;
@@ -169,6 +172,8 @@ pub struct Catalog {
     asked_lengths_max: usize,
     marks_kept: usize,
     trust: Arc<Trust>,
+    /// One at which the job of rebuilding was seen to be no running recovery.
+    harmless_job_revision: Arc<AtomicI64>,
     damage_searches: Arc<SharedRead<()>>,
     turns: ManifestTurns,
     emptying: Emptying,
@@ -235,6 +240,7 @@ impl Catalog {
             asked_lengths_max: fresh::ASKED_LENGTHS_MAX,
             marks_kept: marks::KEPT_IN_ETCD,
             trust: Arc::new(Trust::new()),
+            harmless_job_revision: Arc::default(),
             damage_searches: Arc::new(SharedRead::new()),
             turns: ManifestTurns::new(),
             emptying: Emptying::default(),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use contrail_etcd::{Compare, CompareOp, DeleteOptions, KeyValue, LOST_KEY, Lease, TxnOp};
+use contrail_etcd::{Compare, CompareOp, DeleteOptions, Era, KeyValue, LOST_KEY, Lease, TxnOp};
 use futures::future::{BoxFuture, ready, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use object_store::{ObjectStoreExt, PutPayload};
@@ -19,6 +19,7 @@ use crate::state::{
     REBUILD_KEY, REBUILD_STEPS, REBUILDER_KEY, Seen, absent, encode, put, unix_seconds,
 };
 use crate::trust::TRUST_FOR;
+use crate::write_guard::within_era;
 use crate::{Catalog, Error, Findings, UploadId, layout};
 
 /// How long a job stands still when its node dies.
@@ -188,7 +189,10 @@ impl Catalog {
             let unchanged =
                 Compare::mod_revision(REBUILD_KEY, CompareOp::Equal, found.mod_revision());
             self.change([unchanged], [put(REBUILD_KEY, &job)]).await?;
-            if let Err(error) = self.take_steps(&mut job, last_step).await {
+            let era = Era::of(found.mod_revision());
+            if let Err(error) = within_era(era, self.take_steps(&mut job, last_step)).await
+                && self.etcd.era().await? == era
+            {
                 let note = |job: &mut Job| job.progress.obstacle = Some(error.to_string());
                 self.save_job(&mut job, note, Vec::new()).await?;
                 return Err(error);

@@ -390,16 +390,6 @@ impl Catalog {
         }
         Ok(())
     }
-
-    /// False if a condition failed, which it also does when etcd applied the change twice.
-    pub(crate) async fn change(
-        &self,
-        conditions: impl Into<Vec<Compare>>,
-        changes: impl Into<Vec<TxnOp>>,
-    ) -> Result<bool, Error> {
-        let changes = crate::mirror::with_head(changes.into());
-        Ok(self.etcd.txn(Txn::new().when(conditions).and_then(changes)).await?.succeeded())
-    }
 }
 
 impl<T: DeserializeOwned> Seen<T> {

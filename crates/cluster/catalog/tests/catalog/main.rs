@@ -32,6 +32,7 @@ mod space;
 mod tails;
 mod trust;
 mod waiting;
+mod write_guard;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

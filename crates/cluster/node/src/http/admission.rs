@@ -207,7 +207,10 @@ pub(super) async fn admit(
         if let Some(guard) = &guard {
             guard.require_enough(guard.check(&*service, &token).await?)?;
         }
-        let response = next.run(request).await;
+        let response = match needs_sound_etcd {
+            true => contrail_catalog::between_rebuilds(era, next.run(request)).await,
+            false => next.run(request).await,
+        };
         allowance.reserve(response.body().size_hint().lower()).await.map(|()| response)
     };
     // etcd may have gone back while the request was under way.
