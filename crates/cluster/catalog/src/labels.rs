@@ -152,7 +152,8 @@ impl Catalog {
             // is still on its way cannot undo it.
             if label != entry.label || target == Some(ClaimVersion::of(&entry)) {
                 target.map_or(Ok(()), |target| target.check(&entry.label))?;
-                if label.name != entry.label.name && self.is_taken(&label.name).await? {
+                if label.name != entry.label.name
+ && (self.is_taken(&label.name).await? || self.is_reserved(&label).await?) {
                     return Err(Error::NameTaken(label.name));
                 }
                 let mut room = self.check_room_for_label(user, &entry.label, &label).await?;

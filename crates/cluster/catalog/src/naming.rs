@@ -2,6 +2,9 @@
 //!
 //! A name belongs to the user who saved a claim under it first, and means that user's newest run. Any
 //! other claim that asks for the name gets a suffix, which is made from the claim's ID and never passes on.
+//!
+//! etcd frees a name before the store knows that. So the store may have two labels with one name, if a renaming or a
+//! deletion was cut short. A rebuild gives the name to the claim that had it last, whichever it enters first.
 
 use contrail_etcd::{Compare, TxnOp};
 
@@ -19,7 +22,7 @@ pub(crate) struct Naming {
     pub(crate) label: Label,
     pub(crate) conditions: Vec<Compare>,
     pub(crate) changes: Vec<TxnOp>,
-    /// The owner's older run, which gives the name up, with its new label.
+    /// The claim that gives the name up, with its new label.
     pub(crate) superseded: Option<Entry>,
 }
 
@@ -35,10 +38,16 @@ impl Catalog {
         let holder =
             self.etcd.get(&wanted).await?.as_ref().map(Seen::<UploadId>::decode).transpose()?;
         if let Some(holder) = &holder
-            && let Some(seen) = self.current_folder_of(&label.owner, holder.value).await?
+            && let Some(seen) = self.rival_of(&label, holder.value).await?
             && let Some(mut older) = seen.value.entry(holder.value)
             && older.label.name == label.name
-            && self.supersedes(folder, contents, &older).await?
+            && match label.version {
+                0 => self.supersedes(folder, contents, &older).await?,
+                _ => {
+                    self.last_had_name(upload, &label).await?
+                        > self.last_had_name(older.folder, &older.label).await?
+                }
+            }
         {
             let version = number_after(older.label.version);
             older.label =
@@ -59,17 +68,40 @@ impl Catalog {
         Ok(Naming { label, conditions, changes: vec![put(key, &upload)], superseded: None })
     }
 
-    /// A run that gives up its name gets a new label, which must not be made from one that the store has
-    /// replaced. `None` for another user's folder.
-    async fn current_folder_of(
-        &self,
-        owner: &str,
-        name: UploadId,
-    ) -> Result<Option<Seen<Folder>>, Error> {
-        if self.folder(name).await?.is_none_or(|folder| folder.value.label.owner != owner) {
-            return Ok(None);
+    /// The holder of a name, if it could have to give that up. It then gets a new label, which must not be made
+    /// from one that the store has replaced. A claim that was never saved takes no name from another user.
+    async fn rival_of(&self, new: &Label, holder: UploadId) -> Result<Option<Seen<Folder>>, Error> {
+        let is_rival = |it: Seen<Folder>| new.version > 0 || it.value.label.owner == new.owner;
+        match self.folder(holder).await?.is_some_and(is_rival) {
+            true => self.reconcile(holder).await,
+            false => Ok(None),
         }
-        self.reconcile(name).await
+    }
+
+    /// When a saved claim is last known to have had the name in its label, and what breaks a tie. `None` for
+    /// a stand-in, whose name is a guess.
+    async fn last_had_name(
+        &self,
+        claim: UploadId,
+        label: &Label,
+    ) -> Result<Option<(u64, u64, UploadId)>, Error> {
+        // The version of a changed label is the time of that change. That of a first label is a count.
+        let given = match label.version >= REAL_TIME_MILLISECONDS_MIN {
+            true => label.version,
+            false => match self.head(&claim.later_label(label.version)).await? {
+                Some(stored) => stored.last_modified.timestamp_millis() as u64,
+                None => unix_milliseconds(),
+            },
+        };
+        Ok((!label.is_stand_in).then_some((given.max(label.started()), label.started(), claim)))
+    }
+
+    /// Whether another user's saved claim has this name, and could not be entered yet.
+    pub(crate) async fn is_reserved(&self, wanted: &Label) -> Result<bool, Error> {
+        let has_name = |label: &Label| {
+            label.version > 0 && label.name == wanted.name && label.owner != wanted.owner
+        };
+        self.read_index(|index| index.open().any(|(_, folder)| has_name(&folder.label))).await
     }
 
     async fn supersedes(
@@ -126,7 +158,8 @@ impl Catalog {
         while match label.version > 0 || folder.may_be_acknowledged {
             true => label.name.is_empty() || self.etcd.get(&name_key(&label.name)).await?.is_some(),
             false => self.is_taken(&label.name).await?,
-        } {
+        } || label.version == 0 && self.is_reserved(&label).await?
+        {
             label.name += &upload.name_suffix();
             label.version += 1;
         }

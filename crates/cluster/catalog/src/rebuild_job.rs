@@ -134,6 +134,9 @@ impl Catalog {
             restored.extend(step.restored);
             findings.problems.extend(step.problems);
         }
+        // A step that was repeated may have begun with another folder.
+        findings.problems.sort();
+        findings.problems.dedup();
         findings.restored = self.list().await?;
         findings.restored.retain(|entry| restored.contains(&entry.folder));
         Ok(findings)
@@ -221,14 +224,10 @@ impl Catalog {
         self.check_may_go_on(job, interruptions).await?;
         let steps = survey.folders[done..].chunks(FOLDERS_PER_STEP);
         let steps =
-            steps.map(|some| self.rebuild_folders(&survey, some).map(move |found| (some, found)));
+            steps.map(|some| self.rebuild_labelled(&survey, some).map(move |found| (some, found)));
         let mut steps = stream::iter(Vec::from_iter(steps)).buffered(STEPS_AT_ONCE);
         while let Some((folders, findings)) = steps.next().await {
-            findings.log();
-            let Findings { restored, problems, interruptions, .. } = findings;
-            self.check_may_go_on(job, interruptions).await?;
-            let step =
-                Step { restored: restored.iter().map(|entry| entry.folder).collect(), problems };
+            let step = self.conclude_step(job, findings).await?;
             let advance = |job: &mut Job| {
                 job.done_through = folders.last().copied();
                 job.progress.folders_done += folders.len() as u64;
@@ -236,6 +235,14 @@ impl Catalog {
             };
             let step = put(format!("{REBUILD_STEPS}{}", folders[0]), &step);
             if !self.save_job(job, advance, vec![step]).await? {
+                return Ok(());
+            }
+        }
+        // These are few, and a job that is taken over goes through them again.
+        for folders in survey.unlabelled().chunks(FOLDERS_PER_STEP) {
+            let step = self.conclude_step(job, self.rebuild_folders(&survey, folders).await).await?;
+            let step = put(format!("{REBUILD_STEPS}{}-unlabelled", folders[0]), &step);
+            if !self.save_job(job, |job| job.progress.obstacle = None, vec![step]).await? {
                 return Ok(());
             }
         }
@@ -260,6 +267,14 @@ impl Catalog {
             tracing::info!(folders = job.progress.folders_total, "rebuilt the catalog");
         }
         Ok(())
+    }
+
+    /// Fails if the step must be repeated.
+    async fn conclude_step(&self, job: &mut Job, findings: Findings) -> Result<Step, Error> {
+        findings.log();
+        let Findings { restored, problems, interruptions, .. } = findings;
+        self.check_may_go_on(job, interruptions).await?;
+        Ok(Step { restored: restored.iter().map(|entry| entry.folder).collect(), problems })
     }
 
     /// To go on after an interruption ends a rebuild with a recording left out. That is right only for

@@ -2,6 +2,8 @@
 //!
 //! A request to the store costs far more than a further name in a listing. So a few listings say which
 //! folders differ from etcd, and one listing shows the objects of many folders that etcd has lost.
+//!
+//! A folder that has no stored label was never acknowledged, and its name is only a wish. Those come last.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -60,7 +62,8 @@ impl Catalog {
         let survey = self.survey_store().await?;
         // A folder that fails here is tried again, and reported, with the rest.
         self.vacate_lost_names(&survey).await;
-        let findings = self.rebuild_folders(&survey, &survey.folders).await;
+        let mut findings = self.rebuild_labelled(&survey, &survey.folders).await;
+        findings.add(self.rebuild_folders(&survey, &survey.unlabelled()).await);
         self.rebuild_rest().await.map(|()| findings)
     }
 
@@ -95,6 +98,13 @@ impl Catalog {
         findings
     }
 
+    /// All of `folders` but the [unlabelled](Survey::unlabelled) ones.
+    pub(crate) async fn rebuild_labelled(&self, survey: &Survey, folders: &[UploadId]) -> Findings {
+        let mut labelled = folders.to_vec();
+        labelled.retain(|&name| !survey.is_unlabelled(name));
+        self.rebuild_folders(survey, &labelled).await
+    }
+
     /// `folders` is a part of the survey's.
     pub(crate) async fn rebuild_folders(&self, survey: &Survey, folders: &[UploadId]) -> Findings {
         let groups =
@@ -115,7 +125,8 @@ impl Catalog {
         survey: &Survey,
         group: &[UploadId],
     ) -> Vec<(UploadId, Result<Option<Entry>, Error>)> {
-        let lost = group.iter().filter(|name| !survey.known.contains_key(name)).count();
+        let is_lost = |name| !survey.known.contains_key(&name) && survey.stored_version(name) > 0;
+        let lost = group.iter().filter(|&&name| is_lost(name)).count();
         let inventories = &match 2 * lost > group.len() {
             // Without the listing, each folder is asked about by itself.
             true => self.take_inventories(group).await.unwrap_or_default(),
@@ -125,7 +136,8 @@ impl Catalog {
             let outcome = self.rebuild_folder(survey, name, inventories.get(&name)).await;
             let label = match (survey.known.get(&name), &outcome) {
                 (_, Ok(Some(entry))) => Some(&entry.label).filter(|label| label.is_stand_in),
-                (known, _) => known.and_then(|folder| folder.value.label_unless_doomed()),
+                (Some(known), _) if known.value.stage == Stage::Saved => Some(&known.value.label),
+                _ => None,
             };
             let checked = match label {
                 Some(label) => self.check_stored_label(name, label).await,
@@ -265,6 +277,15 @@ impl Catalog {
 }
 
 impl Survey {
+    /// The folders that must be entered after all others, so that they take no name from an acknowledged claim.
+    pub(crate) fn unlabelled(&self) -> Vec<UploadId> {
+        Vec::from_iter(self.folders.iter().copied().filter(|&name| self.is_unlabelled(name)))
+    }
+
+    fn is_unlabelled(&self, name: UploadId) -> bool {
+        self.stored_version(name) == 0 && !self.deleted.contains(&name)
+    }
+
     fn stored_version(&self, name: UploadId) -> u64 {
         self.labels.get(&name).map_or(0, |labels| labels.extent.version)
     }
@@ -278,12 +299,6 @@ impl Survey {
         self.known.get(&name).is_some_and(|folder| {
             self.deleted.contains(&name) || self.stored_version(name) > folder.value.label.version
         })
-    }
-}
-
-impl Folder {
-    fn label_unless_doomed(&self) -> Option<&Label> {
-        (self.stage != Stage::Doomed).then_some(&self.label)
     }
 }
 
@@ -301,6 +316,13 @@ impl Inventory {
 }
 
 impl Findings {
+    fn add(&mut self, other: Findings) {
+        self.restored.extend(other.restored);
+        self.problems.extend(other.problems);
+        self.troubled.extend(other.troubled);
+        self.interruptions.extend(other.interruptions);
+    }
+
     pub(crate) fn note(&mut self, name: UploadId, outcome: Result<(), Error>) {
         if let Err(error) = outcome {
             self.problems.push(format!("{}: {error}", name.folder()));

@@ -71,8 +71,10 @@ impl Catalog {
             self.check_writable(name).await?;
             self.check_chunks(name, &new_chunks).await?;
             if let Some(entry) = self.commit(name, &folder, &contents).await? {
-                // A stand-in leaves the true label in place, which may yet be repaired.
-                if !entry.label.is_stand_in {
+                // A stored label keeps its time, which may decide about its name. And a stand-in leaves
+                // the true label in place, which may yet be repaired.
+                let is_stored = folder.value.stage.is_open() && entry.label == folder.value.label;
+                if !is_stored && !entry.label.is_stand_in {
                     self.store_label(name, &entry.label).await?;
                 }
                 self.restore_lengths(name).await?;

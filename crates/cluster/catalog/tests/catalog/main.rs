@@ -25,6 +25,7 @@ mod older_nodes;
 mod past;
 mod quota;
 mod races;
+mod rebuilt_names;
 mod rollback;
 mod service;
 mod slow_etcd;
