@@ -210,7 +210,7 @@ impl Catalog {
     pub(crate) async fn finish_expiry(&self, name: UploadId) -> Result<(), Error> {
         match self.try_to_finish_expiry(name).await {
             // A rebuild and the cleaner may both be at it, and the first removes manifests that the other reads.
-            Err(Error::Contended) => self.try_to_finish_expiry(name).await,
+            Err(Error::Contended | Error::Lost(_)) => self.try_to_finish_expiry(name).await,
             outcome => outcome,
         }
     }
@@ -371,7 +371,9 @@ impl Catalog {
                     return Ok(contents);
                 }
             }
-            break;
+            return Err(Error::Lost(format!(
+                "the manifest of the snapshots that begin at instruction {start}"
+            )));
         }
         Err(Error::Contended)
     }

@@ -289,7 +289,7 @@ impl Catalog {
         }
         let probe = |_| async { self.store.put(&layout::write_probe(), PutPayload::new()).await };
         let is_store_sound = interruptions.len() <= FAILING_FOLDERS_MAX
-            && interruptions.iter().all(|(_, error)| matches!(error, Error::Store(_)))
+            && interruptions.iter().all(|(_, it)| matches!(it, Error::Store(_) | Error::Contended))
             && try_join_all((0..PROBE_COUNT).map(probe)).await.is_ok();
         let (now, mut failing_since) = (unix_seconds(), BTreeMap::new());
         if is_store_sound {

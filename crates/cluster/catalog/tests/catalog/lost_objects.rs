@@ -8,6 +8,8 @@ use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::fixture::{Commands, Fixture, Sample, hold, named, user};
 use crate::rollback::expire;
+use crate::service::{KEPT_ROUNDS, Service};
+use crate::trust::{believed_list, new_node};
 
 /// Gives what the store has in place of an object's text.
 type Damage = fn(String) -> Option<String>;
@@ -213,4 +215,36 @@ async fn a_claim_that_has_no_label_left_is_private_and_held() {
     assert_reported(&fixture, &claim).await;
     let Label { readers, is_held, .. } = label_of(&fixture, &claim).await;
     assert_eq!((readers, is_held), (Some(Vec::new()), true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_manifest_of_a_runs_past_holds_up_no_recovery() {
+    let fixture = Fixture::with_one_member().await;
+    let mut service = Service::start(&fixture.catalog).await;
+    let folder = format!("recordings/{}", service.upload);
+    while paths_under(&fixture, format!("{folder}/horizon")).await.is_empty() {
+        service.age(KEPT_ROUNDS).await;
+    }
+    let newest = service.serve().await;
+    for manifest in paths_under(&fixture, format!("{folder}/generations")).await {
+        fixture.store.put(&manifest, "cut".into()).await.unwrap();
+    }
+    fixture.restore(Vec::new()).await;
+    assert_eq!(believed_list(&new_node(&fixture)).await.len(), 1);
+    let [problem] = fixture.catalog.rebuild_findings().await.unwrap().problems.try_into().unwrap();
+    assert!(problem.contains(&folder), "{problem}");
+    assert!(newest.is_listed(&fixture.catalog).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unsealed_label_with_another_version_than_its_name_holds_up_no_recovery() {
+    let (fixture, lengths) = (Fixture::with_one_member().await, Sample::lengths(0, 1));
+    let upload = lengths[0].begin_run(&fixture.catalog).await;
+    let path = format!("labels/{upload}/{:020}", 1).into();
+    let flip: Damage = |text| Some(text.trim_end().replace(r#""version":1}"#, r#""version":0}"#));
+    damage(&fixture, &path, flip).await;
+    fixture.restore(Vec::new()).await;
+    let [Entry { label, .. }] = believed_list(&new_node(&fixture)).await.try_into().unwrap();
+    assert_eq!((label.readers, label.is_held), (Some(Vec::new()), true));
+    assert_eq!(fixture.catalog.rebuild_findings().await.unwrap().problems.len(), 1);
 }
