@@ -118,11 +118,13 @@ impl Catalog {
         let first = self.read_if_sound::<FirstLabel>(&name.label()).await?;
         let may_be_acknowledged = !self.manifests_in(name).await?.is_empty();
         // A recording is worth more than its label. Any later one that the store has replaces this.
-        let FirstLabel { label, is_spooled } = first.unwrap_or_else(|| {
+        let FirstLabel { label, is_spooled, recording } = first.unwrap_or_else(|| {
             let label = if may_be_acknowledged { Label::default().stand_in(0) } else { Label::default() };
             FirstLabel { label, ..FirstLabel::default() }
         });
-        let folder = Folder { may_be_acknowledged, is_spooled, ..Folder::new(None, label) };
+        // A manifest says better what the folder holds.
+        let recording = recording.filter(|_| !may_be_acknowledged);
+        let folder = Folder { may_be_acknowledged, is_spooled, ..Folder::new(recording, label) };
         self.register(name, &folder, Room::default()).await.map(drop)
     }
 

@@ -140,6 +140,9 @@ pub(crate) struct FirstLabel {
     /// As in [`Folder`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_spooled: bool,
+    /// As in [`Folder`]. A rerun of the upload finds its folder by this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) recording: Option<RecordingId>,
 }
 
 /// [`Seen::unchanged_but_for_saves`] relies on the order of the first three fields.

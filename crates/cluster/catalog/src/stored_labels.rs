@@ -24,8 +24,8 @@ impl Catalog {
         name: UploadId,
         folder: &Folder,
     ) -> Result<(), Error> {
-        let first = FirstLabel { label: folder.label.clone(), is_spooled: folder.is_spooled };
-        self.put_json(&name.label(), &first).await
+        let Folder { label, is_spooled, recording, .. } = folder.clone();
+        self.put_json(&name.label(), &FirstLabel { label, is_spooled, recording }).await
     }
 
     /// Call it once etcd has the label, so that a version has only one content. Older versions go.

@@ -305,3 +305,18 @@ async fn a_rollback_gives_a_user_no_further_uploads() {
         assert!(matches!(sample.upload(catalog).await, Err(Error::TooManyTombstones { .. })));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_upload_resumes_after_a_rebuild() {
+    let (fixture, sample, ada) = (Fixture::with_one_member().await, Sample::new(1), user("ada"));
+    let catalog = &fixture.catalog;
+    let begin = async || catalog.begin(&ada, &named("run"), Some(sample.id)).await.unwrap();
+    let (upload, (hash, chunk)) = (begin().await, sample.chunks[0].clone());
+    catalog.put_chunk(upload, &ada, hash, chunk).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    catalog.rebuild().await.unwrap();
+    assert_eq!(begin().await, upload);
+    assert_eq!(catalog.received(upload, &ada).await.unwrap(), [hash]);
+    sample.send(catalog, upload).await.unwrap();
+    sample.assert_whole(catalog).await;
+}
