@@ -26,6 +26,7 @@ impl Catalog {
         tokio::join!(
             self.watch_space(),
             self.keep_renewing(retention),
+            self.keep_storing_idleness(),
             self.take_turns_at_cleaning(&limits)
         );
     }

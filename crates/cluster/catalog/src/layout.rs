@@ -18,6 +18,7 @@
 //! labels/UPLOAD/VERSION                      its label, from the time that it is saved
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
 //! labels/UPLOAD/over-TIME                    that its recorder was gone by then
+//! labels/UPLOAD/idle-COUNT-TIME              that it had no event beyond COUNT instructions by then
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
 //! pointers/UPLOAD/label, renewal             the number of the last of each that replaced another
 //! deleted/UPLOAD                             a tombstone, which says whether the upload had been saved
@@ -43,7 +44,7 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 
 use crate::series::Series;
-use crate::{Catalog, Error, Length, Revocation, UploadId};
+use crate::{Catalog, Error, Idleness, Length, Revocation, UploadId};
 
 pub(crate) const FOLDERS: &str = "recordings";
 pub(crate) const TOMBSTONES: &str = "deleted";
@@ -59,6 +60,7 @@ pub(crate) const TOMBSTONE_COUNTS: &str = "tombstone-counts";
 pub(crate) const FLOW_SCOPES: [&str; 2] = ["flow-scopes", "spare-flow-scopes"];
 pub(crate) const WAITING: &str = "waiting";
 const END_PREFIX: &str = "over-";
+const IDLE_PREFIX: &str = "idle-";
 /// It sorts before a single dash and an ID.
 const BEFORE_ID_WITH_TAIL: &str = "--";
 /// Some stores allow only one write a second to a name.
@@ -85,6 +87,12 @@ pub(crate) fn tombstone_count(user: &str) -> Path {
 /// The time in an [`UploadId::end_notice`].
 pub(crate) fn end_in(path: &Path) -> Option<u64> {
     path.filename()?.strip_prefix(END_PREFIX)?.parse().ok()
+}
+
+/// What an [`UploadId::idle_notice`] says.
+pub(crate) fn idleness_in(path: &Path) -> Option<Idleness> {
+    let (count, time) = path.filename()?.strip_prefix(IDLE_PREFIX)?.split_once('-')?;
+    Some((InstructionCount(count.parse().ok()?), time.parse().ok()?))
 }
 
 /// The folder that an object under [`FOLDERS`] or [`LABELS`] belongs to.
@@ -196,6 +204,10 @@ impl UploadId {
 
     pub(crate) fn end_notice(self, time: u64) -> Path {
         format!("{LABELS}/{self}/{END_PREFIX}{time}").into()
+    }
+
+    pub(crate) fn idle_notice(self, (count, time): Idleness) -> Path {
+        format!("{LABELS}/{self}/{IDLE_PREFIX}{}-{time}", count.0).into()
     }
 
     pub(crate) fn waiting_notice(self) -> Path {

@@ -61,6 +61,7 @@ mod fresh;
 mod growing;
 mod heartbeats;
 mod identities;
+mod idleness;
 mod index;
 mod inspection;
 mod kept;
@@ -179,6 +180,7 @@ pub struct Catalog {
     emptying: Emptying,
     keys_heard: Arc<KeysHeard>,
     heartbeats: Arc<heartbeats::Heartbeats>,
+    idle_reports: Arc<idleness::IdleReports>,
 }
 
 /// Reads up to `most` of the claims on a recording, each as a key for [`claim_of`].
@@ -246,6 +248,7 @@ impl Catalog {
             emptying: Emptying::default(),
             keys_heard: Arc::default(),
             heartbeats: Arc::default(),
+            idle_reports: Arc::default(),
         }
     }
 

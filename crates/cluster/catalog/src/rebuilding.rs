@@ -200,6 +200,7 @@ impl Catalog {
         if survey.deleted.contains(&name) {
             self.remove_lengths(name).await?;
         } else {
+            self.compare_idleness(survey, name).await?;
             // Nothing in etcd says that a folder's lengths are all entered, so every round compares them.
             self.restore_lengths(name).await?;
             if survey.known.get(&name).is_none_or(|folder| folder.value.has_grown) {
@@ -207,6 +208,18 @@ impl Catalog {
             }
         }
         restored
+    }
+
+    /// Gives whichever of etcd and the store is behind what the other has.
+    async fn compare_idleness(&self, survey: &Survey, name: UploadId) -> Result<(), Error> {
+        let stored = survey.labels.get(&name).and_then(|labels| labels.idleness);
+        match (survey.known.get(&name).map(|folder| &folder.value), stored) {
+            (Some(known), _) if known.idleness() > stored => self.store_idleness(name, known).await,
+            (known, Some(stored)) if known.and_then(|it| it.idle_at) < Some(stored.1) => {
+                self.restore_idleness(name, stored).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// For a claim whose label in etcd is known to be out of date, while the store cannot say how. The

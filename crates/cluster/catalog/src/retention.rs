@@ -83,6 +83,9 @@ impl Catalog {
                 folder
             }
         };
+        if let Some(idleness) = idleness {
+            self.idle_reports.note(upload, idleness);
+        }
         let kept = kept.filter(|_| !folder.label.is_held);
         Ok(kept.map(|kept| folder.past.ages.old_before(kept)).unwrap_or_default())
     }
@@ -112,6 +115,7 @@ impl Catalog {
             let folder = self.folder(upload).await?.ok_or(Error::UnknownUpload(upload))?;
             if let Some(time) = folder.value.over_by {
                 // The sender removes its spool next, so nobody would say it again.
+                self.store_idleness(upload, &folder.value).await?;
                 self.store.put(&upload.end_notice(time), PutPayload::new()).await?;
                 return self.mark_change(upload, |folder| folder.over_by.is_some()).await;
             }

@@ -21,7 +21,7 @@ use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::series::Series;
 use crate::state::{Folder, Stage};
-use crate::{Catalog, Error, UploadId, layout};
+use crate::{Catalog, Error, Idleness, UploadId, layout};
 
 /// A vote goes past its third round only while voters of both sides move in step.
 const ROUNDS_MAX: u32 = 64;
@@ -43,6 +43,7 @@ pub(crate) struct StoredLabels {
     pub(crate) extent: Extent,
     /// See [`Catalog::note_end`].
     pub(crate) over_by: Option<u64>,
+    pub(crate) idleness: Option<Idleness>,
     votes: BTreeSet<Vote>,
 }
 
@@ -182,6 +183,7 @@ impl StoredLabels {
         self.extent.version = self.extent.version.max(number(Series::Labels));
         self.extent.renewal = self.extent.renewal.max(number(Series::Renewals));
         self.over_by = self.over_by.or(layout::end_in(path));
+        self.idleness = self.idleness.max(layout::idleness_in(path));
         self.votes.extend(path.filename().and_then(Vote::parse));
     }
 }

@@ -13,6 +13,7 @@ mod growing;
 mod held_up;
 mod hesitant;
 mod identity;
+mod idleness;
 mod index;
 mod kept;
 mod large_manifests;
