@@ -94,6 +94,11 @@ pub enum Error {
          did in the last ten minutes; try again"
     )]
     Upgrading { what: &'static str, node: String },
+    #[error(
+        "the store has failed on a recording since etcd was rebuilt, and this may be it; try again, or \
+         ask an administrator to run `contrail recordings rebuild`"
+    )]
+    Unentered,
     #[error("the catalog kept changing under this request; try again")]
     Contended,
     #[error("{key} is unreadable: {problem}")]

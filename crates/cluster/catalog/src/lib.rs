@@ -96,6 +96,7 @@ mod tails;
 mod tombstone_counts;
 mod trust;
 mod turns;
+mod unentered;
 mod unfinished;
 mod unlisting;
 mod upload_keys;
@@ -300,6 +301,7 @@ impl Catalog {
             return Ok(Some(entry));
         }
         self.check_etcd_now().await?;
+        self.check_entered(folder).await?;
         self.entry(folder).await
     }
 

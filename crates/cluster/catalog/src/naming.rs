@@ -101,7 +101,13 @@ impl Catalog {
         let has_name = |label: &Label| {
             label.version > 0 && label.name == wanted.name && label.owner != wanted.owner
         };
-        self.read_index(|index| index.open().any(|(_, folder)| has_name(&folder.label))).await
+        let unentered = self.unentered().await?;
+        self.read_index(|index| {
+            let unknown = unentered.iter().filter(|note| index.folder(note.value.upload).is_none());
+            let mut unknown = unknown.filter_map(|note| note.value.label.as_ref());
+            unknown.any(has_name) || index.open().any(|(_, folder)| has_name(&folder.label))
+        })
+        .await
     }
 
     async fn supersedes(

@@ -1,8 +1,10 @@
 //! Runs that have begun, and of which nothing is saved yet.
 
+use crate::unentered::Unentered;
 use crate::{Catalog, Entry, Error, Label, UploadId};
 
-/// A live or piped run whose upload is open, is waiting to begin, or was abandoned.
+/// A live or piped run whose upload is open, is waiting to begin, or was abandoned. Or else a claim that a
+/// rebuild has had to leave out.
 #[derive(Clone, Debug)]
 pub struct Newcomer {
     pub upload: UploadId,
@@ -12,6 +14,20 @@ pub struct Newcomer {
     pub over_by: Option<u64>,
     /// It stands for those of its owner's runs that are too many to list, which may have any name and tags.
     pub stands_for_others: bool,
+}
+
+impl Newcomer {
+    /// Its events may be of any time. Without a label, it may also have any name and any reader.
+    fn left_out(Unentered { upload, label, .. }: &Unentered) -> Newcomer {
+        let shown = match label {
+            Some(label) => Label { name: label.requested_name(*upload).into(), ..label.clone() },
+            None => {
+                let readers = Some(vec!["everyone".into()]);
+                Label { name: format!("unreadable{}", upload.name_suffix()), readers, ..Label::default() }
+            }
+        };
+        Newcomer { upload: *upload, label: shown, started_unix_milliseconds: 0, over_by: None, stands_for_others: label.is_none() }
+    }
 }
 
 impl Entry {
@@ -26,7 +42,7 @@ impl Entry {
 impl Catalog {
     pub async fn newcomers(&self) -> Result<Vec<Newcomer>, Error> {
         // In this order, since a run waits until it has a folder.
-        let waiting = self.waiting_runs().await?;
+        let (waiting, unentered) = tokio::try_join!(self.waiting_runs(), self.unentered())?;
         self.read_index(|index| {
             let open = index.open().filter(|(_, folder)| folder.is_spooled);
             let open = open.map(|(name, folder)| (name, &folder.label, folder.over_by, false));
@@ -40,13 +56,18 @@ impl Catalog {
                 twins.any(|twin| twin.entry().is_run_of(label))
             };
             let unsaved = open.chain(waiting).filter(|(_, label, ..)| !is_saved(label));
-            Vec::from_iter(unsaved.map(|(upload, label, over_by, stands_for_others)| Newcomer {
+            let unsaved = unsaved.map(|(upload, label, over_by, stands_for_others)| Newcomer {
                 upload,
                 label: label.clone(),
                 started_unix_milliseconds: label.started(),
                 over_by,
                 stands_for_others,
-            }))
+            });
+            let is_unlisted = |note: &&Unentered| {
+                index.folder(note.upload).is_none_or(|it| it.value.stage.is_open() && !it.value.is_spooled)
+            };
+            let unentered = unentered.iter().map(|note| &note.value).filter(is_unlisted);
+            Vec::from_iter(unsaved.chain(unentered.map(Newcomer::left_out)))
         })
         .await
     }

@@ -9,12 +9,13 @@ use std::fmt;
 use std::time::Duration;
 
 use contrail_etcd::{Compare, CompareOp, DeleteOptions, Era, KeyValue, LOST_KEY, Lease, TxnOp};
-use futures::future::{BoxFuture, ready, try_join_all};
+use futures::future::{BoxFuture, pending, ready, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::rebuilding::Survey;
 use crate::state::{
     REBUILD_KEY, REBUILD_STEPS, REBUILDER_KEY, Seen, absent, encode, put, unix_seconds,
 };
@@ -163,7 +164,10 @@ impl Catalog {
     /// The same, with a further step before a rebuild ends and requests are answered again.
     pub async fn keep_rebuilding_with(&self, last_step: &LastStep<'_>) {
         loop {
-            self.trust.unattended_rebuild.notified().await;
+            tokio::select! {
+                () = self.trust.unattended_rebuild.notified() => {}
+                () = self.enter_the_rest().then(|()| pending()) => {}
+            }
             if let Err(error) = self.attend_rebuild(last_step).await {
                 tracing::warn!(%error, "cannot go on rebuilding the catalog now");
                 sleep(RETRY_PAUSE).await;
@@ -227,7 +231,7 @@ impl Catalog {
             steps.map(|some| self.rebuild_labelled(&survey, some).map(move |found| (some, found)));
         let mut steps = stream::iter(Vec::from_iter(steps)).buffered(STEPS_AT_ONCE);
         while let Some((folders, findings)) = steps.next().await {
-            let step = self.conclude_step(job, findings).await?;
+            let step = self.conclude_step(job, &survey, findings).await?;
             let advance = |job: &mut Job| {
                 job.done_through = folders.last().copied();
                 job.progress.folders_done += folders.len() as u64;
@@ -240,7 +244,8 @@ impl Catalog {
         }
         // These are few, and a job that is taken over goes through them again.
         for folders in survey.unlabelled().chunks(FOLDERS_PER_STEP) {
-            let step = self.conclude_step(job, self.rebuild_folders(&survey, folders).await).await?;
+            let findings = self.rebuild_folders(&survey, folders).await;
+            let step = self.conclude_step(job, &survey, findings).await?;
             let step = put(format!("{REBUILD_STEPS}{}-unlabelled", folders[0]), &step);
             if !self.save_job(job, |job| job.progress.obstacle = None, vec![step]).await? {
                 return Ok(());
@@ -270,10 +275,14 @@ impl Catalog {
     }
 
     /// Fails if the step must be repeated.
-    async fn conclude_step(&self, job: &mut Job, findings: Findings) -> Result<Step, Error> {
+    async fn conclude_step(&self, job: &mut Job, survey: &Survey, findings: Findings) -> Result<Step, Error> {
         findings.log();
-        let Findings { restored, problems, interruptions, .. } = findings;
+        let Findings { restored, problems, troubled, interruptions } = findings;
+        let interrupted = BTreeSet::from_iter(interruptions.iter().map(|(name, _)| *name));
         self.check_may_go_on(job, interruptions).await?;
+        for name in troubled.into_iter().filter(|&name| job.is_recovery && survey.is_claim(name)) {
+            self.note_unentered(name, survey.stored_version(name), interrupted.contains(&name)).await?;
+        }
         Ok(Step { restored: restored.iter().map(|entry| entry.folder).collect(), problems })
     }
 

@@ -59,11 +59,12 @@ impl Catalog {
     /// Enters every whole recording that the store holds and that was not deleted, and drops every
     /// one that was. This does at once what [`Catalog::begin_rebuild`] has done in saved steps.
     pub async fn rebuild(&self) -> Result<Findings, Error> {
-        let survey = self.survey_store().await?;
+        let (unentered, survey) = (self.unentered().await?, self.survey_store().await?);
         // A folder that fails here is tried again, and reported, with the rest.
         self.vacate_lost_names(&survey).await;
         let mut findings = self.rebuild_labelled(&survey, &survey.folders).await;
         findings.add(self.rebuild_folders(&survey, &survey.unlabelled()).await);
+        self.forget_entered(&unentered, &findings.troubled).await?;
         self.rebuild_rest().await.map(|()| findings)
     }
 
@@ -295,11 +296,16 @@ impl Survey {
         Vec::from_iter(self.folders.iter().copied().filter(|&name| self.is_unlabelled(name)))
     }
 
+    /// Whether the folder has been saved, and not deleted.
+    pub(crate) fn is_claim(&self, name: UploadId) -> bool {
+        self.stored_version(name) > 0 && !self.deleted.contains(&name)
+    }
+
     fn is_unlabelled(&self, name: UploadId) -> bool {
         self.stored_version(name) == 0 && !self.deleted.contains(&name)
     }
 
-    fn stored_version(&self, name: UploadId) -> u64 {
+    pub(crate) fn stored_version(&self, name: UploadId) -> u64 {
         self.labels.get(&name).map_or(0, |labels| labels.extent.version)
     }
 

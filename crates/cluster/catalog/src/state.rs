@@ -258,6 +258,7 @@ impl Catalog {
         if self.folders_for_queries(id).await?.is_empty() {
             // A rebuild may not have come to the recording yet, or may have just done so.
             self.check_etcd_now().await?;
+            self.check_all_entered().await?;
             return Ok(!self.folders_for_queries(id).await?.is_empty());
         }
         Ok(true)

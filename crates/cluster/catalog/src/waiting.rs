@@ -144,6 +144,10 @@ impl Catalog {
             check(&run.value.label)?;
             self.forget_waiting(&run.value).await?;
         }
+        for note in self.unentered().await?.into_iter().filter(|note| note.value.upload == id) {
+            check(&note.value.label.unwrap_or_default())?;
+            self.forget_unentered(id).await?;
+        }
         self.leave_mark().await
     }
 

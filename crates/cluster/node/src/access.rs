@@ -299,11 +299,11 @@ impl Node {
         });
     }
 
-    /// Says more of a recording that is unknown, if it is known to have expired.
+    /// Says more of a recording that is unknown, if it is known to have expired or a rebuild may have left it out.
     pub(crate) async fn check_not_expired(&self, id: RecordingId) -> Result<(), ApiError> {
         let catalog = &self.storage.catalog;
         if !catalog.has_expired(id).await.map_err(refusal)? {
-            return Ok(());
+            return catalog.check_all_entered().await.map_err(refusal);
         }
         let reason = format!(
             "the snapshot {id} has expired, and its run has later ones; ask by the run's name, which covers all that is kept"

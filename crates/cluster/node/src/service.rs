@@ -50,6 +50,10 @@ pub(crate) trait Service: Send + Sync {
     fn is_rebuilding(&self) -> bool {
         false
     }
+    /// Fails while a rebuild has left out a recording that may yet come back by itself.
+    async fn check_all_entered(&self) -> Result<(), ApiError> {
+        Ok(())
+    }
     /// It changes with each rebuild of etcd.
     fn etcd_era(&self) -> Era {
         Era::default()
@@ -253,6 +257,10 @@ impl Service for Node {
 
     fn is_rebuilding(&self) -> bool {
         self.storage.catalog.is_rebuilding()
+    }
+
+    async fn check_all_entered(&self) -> Result<(), ApiError> {
+        self.storage.catalog.check_all_entered().await.map_err(refusal)
     }
 
     fn etcd_era(&self) -> Era {

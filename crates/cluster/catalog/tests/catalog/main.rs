@@ -33,6 +33,7 @@ mod slow_etcd;
 mod space;
 mod tails;
 mod trust;
+mod unentered;
 mod waiting;
 mod write_guard;
 

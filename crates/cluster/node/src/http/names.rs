@@ -22,7 +22,10 @@ pub(super) async fn resolve(
     let readable = Readable::find(wanted, |filter| claims(service, token, filter)).await?;
     // An etcd that has gone back would give an older length, or none.
     service.check_etcd(EtcdCheck::Fresh).await?;
-    let named = readable.resolve(&token.user, wanted)?;
+    let named = match readable.resolve(&token.user, wanted) {
+        Ok(named) => named,
+        Err(unknown) => return service.check_all_entered().await.and(Err(unknown)),
+    };
     parse("recording ID", &named.claim.id)
 }
 

@@ -510,6 +510,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         | Error::Upgrading { .. }
         | Error::Unconfirmed
         | Error::Rebuilding(_)
+        | Error::Unentered
         | Error::Contended
         | Error::Etcd(_)
         | Error::Store(_) => ErrorCode::Unavailable,
