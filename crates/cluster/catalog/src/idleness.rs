@@ -72,7 +72,11 @@ impl Catalog {
     }
 
     /// Earlier notices go.
-    pub(crate) async fn store_idleness(&self, name: UploadId, folder: &Folder) -> Result<(), Error> {
+    pub(crate) async fn store_idleness(
+        &self,
+        name: UploadId,
+        folder: &Folder,
+    ) -> Result<(), Error> {
         let Some(idleness) = folder.idleness() else { return Ok(()) };
         self.store.put(&name.idle_notice(idleness), PutPayload::new()).await?;
         let mut earlier = self.paths_under(&name.later_labels()).await?;
@@ -81,7 +85,11 @@ impl Catalog {
     }
 
     /// Gives etcd what the store was seen to have, unless the run's recorder has reported since.
-    pub(crate) async fn restore_idleness(&self, name: UploadId, stored: Idleness) -> Result<(), Error> {
+    pub(crate) async fn restore_idleness(
+        &self,
+        name: UploadId,
+        stored: Idleness,
+    ) -> Result<(), Error> {
         for _ in 0..ATTEMPTS_MAX {
             let folder = self.folder(name).await?.filter(|it| it.value.idle_at < Some(stored.1));
             let Some(folder) = folder else { return Ok(()) };
@@ -97,7 +105,8 @@ impl Catalog {
 impl Folder {
     /// `None` unless it says more than the newest length does.
     pub(crate) fn idleness(&self) -> Option<Idleness> {
-        let newest = self.newest.as_ref().filter(|_| self.stage == Stage::Saved && self.can_grow())?;
+        let newest =
+            self.newest.as_ref().filter(|_| self.stage == Stage::Saved && self.can_grow())?;
         let last_event = newest.times.map(|(_, last)| last);
         Some((newest.facts.instructions, self.idle_at.filter(|_| self.idle_at > last_event)?))
     }

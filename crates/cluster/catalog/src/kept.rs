@@ -11,8 +11,8 @@ use object_store::path::Path;
 use serde::de::DeserializeOwned;
 
 use crate::state::{
-    Folder, KEPT, OPERATIONS_AT_ONCE, Seen, absent, folder_key, kept_key, pins_key,
-    present, put, unix_seconds,
+    Folder, KEPT, OPERATIONS_AT_ONCE, Seen, absent, folder_key, kept_key, pins_key, present, put,
+    unix_seconds,
 };
 use crate::{Catalog, Error, Length, UploadId, claim_of};
 

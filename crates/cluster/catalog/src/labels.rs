@@ -153,7 +153,8 @@ impl Catalog {
             if label != entry.label || target == Some(ClaimVersion::of(&entry)) {
                 target.map_or(Ok(()), |target| target.check(&entry.label))?;
                 if label.name != entry.label.name
- && (self.is_taken(&label.name).await? || self.is_reserved(&label).await?) {
+                    && (self.is_taken(&label.name).await? || self.is_reserved(&label).await?)
+                {
                     return Err(Error::NameTaken(label.name));
                 }
                 let mut room = self.check_room_for_label(user, &entry.label, &label).await?;

@@ -23,10 +23,20 @@ impl Newcomer {
             Some(label) => Label { name: label.requested_name(*upload).into(), ..label.clone() },
             None => {
                 let readers = Some(vec!["everyone".into()]);
-                Label { name: format!("unreadable{}", upload.name_suffix()), readers, ..Label::default() }
+                Label {
+                    name: format!("unreadable{}", upload.name_suffix()),
+                    readers,
+                    ..Label::default()
+                }
             }
         };
-        Newcomer { upload: *upload, label: shown, started_unix_milliseconds: 0, over_by: None, stands_for_others: label.is_none() }
+        Newcomer {
+            upload: *upload,
+            label: shown,
+            started_unix_milliseconds: 0,
+            over_by: None,
+            stands_for_others: label.is_none(),
+        }
     }
 }
 
@@ -64,7 +74,9 @@ impl Catalog {
                 stands_for_others,
             });
             let is_unlisted = |note: &&Unentered| {
-                index.folder(note.upload).is_none_or(|it| it.value.stage.is_open() && !it.value.is_spooled)
+                index
+                    .folder(note.upload)
+                    .is_none_or(|it| it.value.stage.is_open() && !it.value.is_spooled)
             };
             let unentered = unentered.iter().map(|note| &note.value).filter(is_unlisted);
             Vec::from_iter(unsaved.chain(unentered.map(Newcomer::left_out)))

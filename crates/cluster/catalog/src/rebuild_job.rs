@@ -275,13 +275,19 @@ impl Catalog {
     }
 
     /// Fails if the step must be repeated.
-    async fn conclude_step(&self, job: &mut Job, survey: &Survey, findings: Findings) -> Result<Step, Error> {
+    async fn conclude_step(
+        &self,
+        job: &mut Job,
+        survey: &Survey,
+        findings: Findings,
+    ) -> Result<Step, Error> {
         findings.log();
         let Findings { restored, problems, troubled, interruptions } = findings;
         let interrupted = BTreeSet::from_iter(interruptions.iter().map(|(name, _)| *name));
         self.check_may_go_on(job, interruptions).await?;
         for name in troubled.into_iter().filter(|&name| job.is_recovery && survey.is_claim(name)) {
-            self.note_unentered(name, survey.stored_version(name), interrupted.contains(&name)).await?;
+            self.note_unentered(name, survey.stored_version(name), interrupted.contains(&name))
+                .await?;
         }
         Ok(Step { restored: restored.iter().map(|entry| entry.folder).collect(), problems })
     }

@@ -119,7 +119,8 @@ impl Catalog {
         let may_be_acknowledged = !self.manifests_in(name).await?.is_empty();
         // A recording is worth more than its label. Any later one that the store has replaces this.
         let FirstLabel { label, is_spooled, recording } = first.unwrap_or_else(|| {
-            let label = if may_be_acknowledged { Label::default().stand_in(0) } else { Label::default() };
+            let label =
+                if may_be_acknowledged { Label::default().stand_in(0) } else { Label::default() };
             FirstLabel { label, ..FirstLabel::default() }
         });
         // A manifest says better what the folder holds.

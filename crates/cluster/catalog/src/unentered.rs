@@ -38,12 +38,19 @@ impl Catalog {
         may_pass: bool,
     ) -> Result<(), Error> {
         let label = self.stored_label(upload, version).await.unwrap_or(None);
-        self.change([], [put(key_of(upload), &Unentered { upload, label, may_pass })]).await.map(drop)
+        self.change([], [put(key_of(upload), &Unentered { upload, label, may_pass })])
+            .await
+            .map(drop)
     }
 
     /// Some may have been entered since, or may lack only their earlier lengths.
     pub(crate) async fn unentered(&self) -> Result<Vec<Seen<Unentered>>, Error> {
-        self.etcd.list_in_pages(UNENTERED, FOLDERS_PER_PAGE).await?.iter().map(Seen::decode).collect()
+        self.etcd
+            .list_in_pages(UNENTERED, FOLDERS_PER_PAGE)
+            .await?
+            .iter()
+            .map(Seen::decode)
+            .collect()
     }
 
     /// Call it before a recording is taken for deleted, or is said to be unknown.
@@ -94,7 +101,10 @@ impl Catalog {
                 Ok(()) => note.remove(),
                 Err(error @ (Error::Rebuilding(_) | Error::Unconfirmed)) => return Err(error),
                 Err(error) if error.may_pass() => continue,
-                Err(_) => put(key_of(note.value.upload), &Unentered { may_pass: false, ..note.value.clone() }),
+                Err(_) => put(
+                    key_of(note.value.upload),
+                    &Unentered { may_pass: false, ..note.value.clone() },
+                ),
             };
             self.change([note.unchanged()], [change]).await?;
         }

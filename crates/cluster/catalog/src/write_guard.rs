@@ -45,9 +45,12 @@ impl Catalog {
         conditions: impl Into<Vec<Compare>>,
         changes: impl Into<Vec<TxnOp>>,
     ) -> Result<bool, Error> {
-        let (mut conditions, changes) = (conditions.into(), crate::mirror::with_head(changes.into()));
+        let (mut conditions, changes) =
+            (conditions.into(), crate::mirror::with_head(changes.into()));
         let era = match GUARD.try_with(|guard| *guard) {
-            Ok(WriteGuard::Whole(era)) => return self.change_if_whole(era, conditions, changes).await,
+            Ok(WriteGuard::Whole(era)) => {
+                return self.change_if_whole(era, conditions, changes).await;
+            }
             Ok(WriteGuard::InEra(era)) => Some(era),
             Err(_) => None,
         };
@@ -74,7 +77,10 @@ impl Catalog {
                 let mark = self.trust.known_mark().ok_or(Error::Unconfirmed)?;
                 let same_job = Compare::mod_revision(REBUILD_KEY, CompareOp::Equal, job_revision);
                 let guarded = Txn::new()
-                    .when([&conditions[..], &[era.is_current(), mark.is_present(), same_job]].concat())
+                    .when(
+                        [&conditions[..], &[era.is_current(), mark.is_present(), same_job]]
+                            .concat(),
+                    )
                     .and_then(changes.clone())
                     .or_else([TxnOp::get(mark.key(), None), TxnOp::get(REBUILD_KEY, None)]);
                 let response = self.etcd.txn(guarded).await?;
@@ -83,7 +89,8 @@ impl Catalog {
                 }
                 let found = reads(&response);
                 let [mark, job] = &found[..] else { unreachable!("each get has its answer") };
-                let is_recovering = job.iter().map(Job::decode).any(|it| it.is_recovery && it.progress.is_running);
+                let is_recovering =
+                    job.iter().map(Job::decode).any(|it| it.is_recovery && it.progress.is_running);
                 if Era::of(response.revision()) != era || mark.is_empty() || is_recovering {
                     return Err(overtaken());
                 }

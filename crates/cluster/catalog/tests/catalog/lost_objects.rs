@@ -68,7 +68,8 @@ async fn a_recording_whose_manifest_is_lost_is_named_and_kept() {
         let catalog = &fixture.catalog;
         let mut claim = sample.upload(catalog).await.unwrap();
         if is_held {
-            claim = catalog.relabel_named(sample.id, None, &user("ada"), &hold(true)).await.unwrap();
+            claim =
+                catalog.relabel_named(sample.id, None, &user("ada"), &hold(true)).await.unwrap();
         }
         let manifest = format!("recordings/{}/manifest", claim.folder).into();
         fixture.store.delete(&manifest).await.unwrap();
@@ -145,7 +146,8 @@ async fn the_owners_next_change_replaces_a_lost_label_for_good() {
     fixture.store.delete(&path).await.unwrap();
     fixture.restore(Vec::new()).await;
     assert_reported(&fixture, &claim).await;
-    let released = catalog.relabel_named(sample.id, None, &user("ada"), &hold(false)).await.unwrap();
+    let released =
+        catalog.relabel_named(sample.id, None, &user("ada"), &hold(false)).await.unwrap();
     fixture.restore(Vec::new()).await;
     assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
     assert_eq!(label_of(&fixture, &claim).await, released.label);

@@ -100,8 +100,11 @@ async fn requests_write_beside_an_operators_rebuild_and_after_a_recovery_that_ca
     let claim = sample.upload(catalog).await.unwrap();
     let change = async |era, claim: &Entry, is_held| {
         let change = hold(is_held);
-        between_rebuilds(era, catalog.change_label(sample.id, ClaimVersion::of(claim), &ada, &change))
-            .await
+        between_rebuilds(
+            era,
+            catalog.change_label(sample.id, ClaimVersion::of(claim), &ada, &change),
+        )
+        .await
     };
     let earlier = let_in(catalog).await;
     catalog.begin_rebuild().await.unwrap();
