@@ -173,6 +173,9 @@ impl Catalog {
                     continue;
                 }
             }
+            if target.is_some() {
+                self.close_first_label(name, &folder.value, &entry.label).await?;
+            }
             return self.secure(entry).await;
         }
         Err(Error::Contended)

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! recordings/UPLOAD/manifest, chunks/HASH    as in a recording's folder on a disk
-//! recordings/UPLOAD/label.json               its owner, first name and recording, for a rebuild
+//! recordings/UPLOAD/label.json               its owner, name and recording, for a rebuild that finds no later label
 //! recordings/UPLOAD/growing/COUNT-RECORDING  the newest manifest of a run that has not ended
 //! recordings/UPLOAD/lengths/RECORDING        how to make an earlier manifest from a later one
 //! recordings/UPLOAD/checked                  how far a growing run's chunks have been read back

@@ -28,6 +28,17 @@ impl Catalog {
         self.put_json(&name.label(), &FirstLabel { label, is_spooled, recording }).await
     }
 
+    /// For a claim that a user has changed to `label`. Its first label would open it again if the store lost
+    /// the later ones and their pointer, so a stand-in takes that place.
+    pub(crate) async fn close_first_label(
+        &self,
+        name: UploadId,
+        folder: &Folder,
+        label: &Label,
+    ) -> Result<(), Error> {
+        self.store_first_label(name, &Folder { label: label.stand_in(0), ..folder.clone() }).await
+    }
+
     /// Call it once etcd has the label, so that a version has only one content. Older versions go.
     pub(crate) async fn store_label(&self, folder: UploadId, label: &Label) -> Result<(), Error> {
         if label.version > 0 {

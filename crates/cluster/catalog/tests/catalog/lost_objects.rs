@@ -250,3 +250,18 @@ async fn an_unsealed_label_with_another_version_than_its_name_holds_up_no_recove
     assert_eq!((label.readers, label.is_held), (Some(Vec::new()), true));
     assert_eq!(fixture.catalog.rebuild_findings().await.unwrap().problems.len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_whose_label_is_lost_with_its_pointer_is_private_and_held_under_its_latest_name() {
+    let (fixture, sample) = (Fixture::with_one_member().await, Sample::new(1));
+    sample.upload(&fixture.catalog).await.unwrap();
+    fixture.catalog.relabel_named(sample.id, None, &user("ada"), &named("incident")).await.unwrap();
+    let (claim, label) = held_for_tim(&fixture, &sample).await;
+    for path in [label, format!("pointers/{}/label", claim.folder).into()] {
+        fixture.store.delete(&path).await.unwrap();
+    }
+    fixture.restore(Vec::new()).await;
+    assert_reported(&fixture, &claim).await;
+    let Label { name, readers, is_held, .. } = label_of(&fixture, &claim).await;
+    assert_eq!((&*name, readers, is_held), ("incident", Some(Vec::new()), true));
+}

@@ -84,9 +84,13 @@ async fn the_first_name_of_a_claim_whose_label_is_damaged_is_not_taken_from_its_
     let (catalog, ada, mut new_holders) = (&fixture.catalog, user("ada"), Vec::new());
     for number in 0..NAMES {
         let (name, sample) = (format!("routing-{number}"), Sample::new(number.into()));
-        sample.claim(catalog, "ada", &name).await.unwrap();
+        let folder = sample.claim(catalog, "ada", &name).await.unwrap().folder;
+        let path = format!("recordings/{folder}/label.json").into();
+        let first = fixture.store.get(&path).await.unwrap().bytes().await.unwrap();
         let renaming = named(&format!("old-{number}"));
         let old = catalog.relabel_named(sample.id, None, &ada, &renaming).await.unwrap();
+        // A node of 0.4.0 leaves this as it was.
+        fixture.store.put(&path, first.into()).await.unwrap();
         let label = format!("labels/{}/{:020}", old.folder, old.label.version);
         fixture.store.put(&label.into(), "{".into()).await.unwrap();
         new_holders.push(serve(catalog, "bob", &name, number).await);
