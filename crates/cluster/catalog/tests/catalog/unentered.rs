@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::fixture::{Fixture, Sample, user};
 use crate::trust::{assert_rebuilding, believed_list, eventually, new_node, run};
 
-const JOB_KEY: &str = "/contrail/catalog/rebuild-job";
+const JOB_KEY: &str = "/contrail/catalog/rebuild";
 
 async fn newcomers(catalog: &Catalog) -> Vec<(UploadId, bool)> {
     let newcomers = catalog.newcomers().await.unwrap();

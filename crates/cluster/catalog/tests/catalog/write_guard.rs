@@ -7,7 +7,7 @@ use crate::fixture::{Fixture, Sample, hold, named, user};
 use crate::races::Pause;
 use crate::trust::{assert_rebuilding, believed_list, new_node, verdict};
 
-const JOB_KEY: &str = "/contrail/catalog/rebuild-job";
+const JOB_KEY: &str = "/contrail/catalog/rebuild";
 
 async fn write(fixture: &Fixture, change: TxnOp) {
     fixture.etcd.txn(Txn::new().and_then([change])).await.unwrap();
