@@ -274,14 +274,14 @@ async fn a_rebuild_outlives_its_node_a_failing_store_and_a_second_rollback() {
     let progress = async || catalog.rebuild_progress().await.unwrap();
 
     fixture.restore(Vec::new()).await;
-    *store.unwritable.lock().unwrap() = Some("labels/");
+    *store.failing.lock().unwrap() = Some("/growing/".into());
     let dying = run(&new_node(&fixture));
     eventually(async || progress().await.obstacle.is_some()).await;
     drop(dying);
     assert_rebuilding(catalog).await;
     assert_eq!(progress().await.folders_total, 5);
     let halfway = fixture.back_up().await;
-    *store.unwritable.lock().unwrap() = None;
+    *store.failing.lock().unwrap() = None;
     assert_eq!(believed_list(&new_node(&fixture)).await, acknowledged);
 
     // The node has entered every folder, and is about to call the rebuild finished.
