@@ -98,16 +98,14 @@ impl Catalog {
 
     /// Whether another user's saved claim has this name, and could not be entered yet.
     pub(crate) async fn is_reserved(&self, wanted: &Label) -> Result<bool, Error> {
-        let has_name = |label: &Label| {
-            label.version > 0 && label.name == wanted.name && label.owner != wanted.owner
-        };
-        let unentered = self.unentered().await?;
-        self.read_index(|index| {
-            let unknown = unentered.iter().filter(|note| index.folder(note.value.upload).is_none());
-            let mut unknown = unknown.filter_map(|note| note.value.label.as_ref());
-            unknown.any(has_name) || index.open().any(|(_, folder)| has_name(&folder.label))
-        })
-        .await
+        let has_name = |label: &Label| label.name == wanted.name && label.owner != wanted.owner;
+        for Seen { value: note, .. } in self.unentered().await? {
+            if note.label.as_ref().is_some_and(has_name) && self.entry(note.upload).await?.is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn supersedes(

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::past::Past;
 use crate::quota::Room;
+use crate::unentered::forget_note;
 use crate::{Catalog, Error, claim_of};
 
 /// `UPLOAD`: a [`Folder`].
@@ -450,7 +451,7 @@ impl Seen<Folder> {
     /// Dooms the folder, and takes its claim out of the catalog if it has one.
     pub(crate) fn doom(&self, name: UploadId) -> Vec<TxnOp> {
         let count = TxnOp::put(tombstones_key(&self.value.label.owner), "", None);
-        let mut changes = vec![self.at(Stage::Doomed), count];
+        let mut changes = vec![self.at(Stage::Doomed), count, forget_note(name)];
         if let Some(Entry { label, length, .. }) = self.value.entry(name) {
             let keep = put(kept_key(length.id, name), &length);
             changes.push(TxnOp::txn(Txn::new().when([unpinned(length.id)]).or_else([keep])));

@@ -37,6 +37,9 @@ impl Catalog {
         version: u64,
         may_pass: bool,
     ) -> Result<(), Error> {
+        if !may_pass && self.entry(upload).await?.is_some() {
+            return Ok(());
+        }
         let label = self.stored_label(upload, version).await.unwrap_or(None);
         self.change([], [put(key_of(upload), &Unentered { upload, label, may_pass })])
             .await
@@ -67,7 +70,7 @@ impl Catalog {
     }
 
     pub(crate) async fn forget_unentered(&self, upload: UploadId) -> Result<(), Error> {
-        self.change([], [TxnOp::delete(key_of(upload), None)]).await.map(drop)
+        self.change([], [forget_note(upload)]).await.map(drop)
     }
 
     /// Drops those of the `notes` whose folders a later comparison with the store has not found `troubled`.
@@ -120,6 +123,10 @@ impl Catalog {
         }
         self.finish_expiry(upload).await
     }
+}
+
+pub(crate) fn forget_note(upload: UploadId) -> TxnOp {
+    TxnOp::delete(key_of(upload), None)
 }
 
 fn key_of(upload: UploadId) -> String {

@@ -105,7 +105,7 @@ async fn no_other_user_gets_the_name_of_a_claim_that_cannot_be_entered_yet() {
     let claim = hers.upload(catalog).await.unwrap();
     fixture.store.delete(&hers.first_chunk_in(claim.folder)).await.unwrap();
     fixture.restore(Vec::new()).await;
-    catalog.rebuild().await.unwrap();
+    assert_eq!(believed_list(&new_node(&fixture)).await, []);
 
     assert_ne!(his.claim(catalog, "bob", "run").await.unwrap().label.name, "run");
     let renamed = catalog.relabel_named(his.id, None, &user("bob"), &named("run")).await;

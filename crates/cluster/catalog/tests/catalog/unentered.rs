@@ -5,7 +5,7 @@ use contrail_etcd::{Txn, TxnOp};
 use object_store::ObjectStoreExt;
 use serde_json::Value;
 
-use crate::fixture::{Fixture, Sample, user};
+use crate::fixture::{Commands, Fixture, Sample, user};
 use crate::trust::{assert_rebuilding, believed_list, eventually, new_node, run};
 
 const JOB_KEY: &str = "/contrail/catalog/rebuild";
@@ -69,4 +69,19 @@ async fn a_damaged_claim_is_awaited_until_it_is_dismissed() {
     catalog.clean(0).await.unwrap();
     assert_eq!(newcomers(catalog).await, []);
     assert_eq!(fixture.contents().await, rest);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_claim_that_is_uploaded_again_and_deleted_is_no_longer_awaited() {
+    let (fixture, sample) = (Fixture::with_one_member().await, Sample::new(1));
+    let (catalog, claim) = (&fixture.catalog, sample.upload(&fixture.catalog).await.unwrap());
+    fixture.store.delete(&format!("recordings/{}/manifest", claim.folder).into()).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    assert_eq!(believed_list(&new_node(&fixture)).await, []);
+    assert_eq!(newcomers(catalog).await, [(claim.folder, false)]);
+
+    assert_eq!(sample.upload(catalog).await.unwrap(), claim);
+    assert_eq!(newcomers(catalog).await, []);
+    catalog.delete_named(sample.id, None, &user("ada")).await.unwrap();
+    assert_eq!(newcomers(catalog).await, []);
 }
