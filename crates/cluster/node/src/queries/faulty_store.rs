@@ -17,6 +17,7 @@ use object_store::{
 pub(super) struct FaultyStore {
     objects: InMemory,
     pub(super) fails_reads: AtomicBool,
+    pub(super) unreadable: Mutex<Option<Path>>,
     pub(super) is_full: AtomicBool,
     /// A listing is no snapshot, and can miss both copies of an entry that moves meanwhile.
     pub(super) empties_next_listing: AtomicBool,
@@ -29,7 +30,7 @@ pub(super) struct FaultyStore {
 #[async_trait::async_trait]
 impl ObjectStore for FaultyStore {
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
-        if self.fails_reads.load(SeqCst) {
+        if self.fails_reads.load(SeqCst) || self.unreadable.lock().unwrap().as_ref() == Some(path) {
             return Err(Error::Generic { store: "test", source: "a disk is silent".into() });
         }
         if path.as_ref().starts_with("ledger/")

@@ -45,6 +45,12 @@ impl Node {
         other
     }
 
+    /// Has the store fail on the ledger's first object from now on.
+    async fn make_unreadable(&self) -> object_store::path::Path {
+        let path = self.store.list(Some(&"ledger".into())).next().await.unwrap().unwrap().location;
+        self.store.unreadable.lock().unwrap().insert(path).clone()
+    }
+
     async fn accepts(&self, token: &IssuedToken) -> bool {
         self.keeper.tokens.check_afresh(&Secret::new(&token.secret)).await.is_ok()
     }
@@ -202,4 +208,34 @@ async fn a_full_stores_refusal_reaches_those_who_wait_and_ends_once_there_is_roo
     store.is_full.store(false, SeqCst);
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!((ledger.until_stored(ticket).await, ledger.check_store()), (Ok(()), Ok(())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_turns_unreadable_while_etcd_lives_can_be_deleted_without_a_loss() {
+    let (node, survey) = (Node::of_migrated_cluster().await, &mut Survey::default());
+    let token = node.issue("ann").await;
+    node.store_and_merge().await;
+    node.keep_house_with(survey).await;
+    let unreadable = node.make_unreadable().await;
+    node.issue("bob").await;
+    node.store_and_merge().await;
+    node.keeper.compact(survey).await.unwrap_err();
+    node.keep_house_with(survey).await;
+    node.store.delete(&unreadable).await.unwrap();
+    assert!(node.after_rebuild().await.accepts(&token).await);
+}
+
+#[test]
+fn a_rebuild_ends_though_one_object_of_the_ledger_stays_unreadable() {
+    contrail_testkit::open_bug("KB27", "the store cannot read the object", || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let node = Node::of_migrated_cluster().await;
+            node.issue("ann").await;
+            node.store_and_merge().await;
+            node.make_unreadable().await;
+            let obstacle = async || node.keeper.catch_up().await.err();
+            _ = (obstacle().await, obstacle().await);
+            assert_eq!(obstacle().await, None);
+        });
+    });
 }
