@@ -111,7 +111,7 @@ impl Node {
         self.storage.catalog.store_revocations(&revocations).await?;
         let mut copy = self.ledger.begin_copy().await?;
         copy.add(tokens).await?;
-        let mut jobs = JobCopier::new(&self.etcd, source);
+        let mut jobs = JobCopier::new(&self.etcd, source, self.limits.queries_kept);
         while let Some(entries) = jobs.next().await? {
             copy.add(entries).await?;
         }

@@ -45,7 +45,7 @@ pub(super) struct Record {
     /// The [later length](super::later_lengths) on which this node computes it. That is not saved.
     pub(super) stand_in: Option<RecordingId>,
     pub(super) share: Share,
-    /// Times are only ever shown. No decision depends on a wall clock.
+    /// By the clock of the node that took the request.
     pub(super) submitted_unix_milliseconds: u64,
     pub(super) coordinator: String,
     pub(super) attempts: u32,

@@ -8,7 +8,7 @@
 //! | `running/USER/ID` | while it needs a coordinator | its share |
 //! | `running/USER/read-LEASE` | while a range of an on-demand answer is read, under that lease | likewise |
 //! | `owners/ID` | while it has one, under a lease | the coordinator |
-//! | `ended/ID` | while it needs none | its user; the revision orders expiry |
+//! | `ended/ID` | while it needs none | its user; the revision gives its age |
 //! | `ended-links/ID` | the same for a link, so that links displace no query | likewise |
 //! | `past-links/RECORDING/POLICY/ID` | from a link's end until it expires | `over_budget` if it failed so, or nothing; they are counted |
 //! | `large/USER/ID` | until a large query expires | nothing; they are counted |

@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use self::confirming::JobLedger;
 pub(crate) use self::copying::JobCopier;
 pub(super) use self::debts::Debt;
+use self::expiry::KnownEnds;
 use self::keys::{
     ANSWERS, LARGE, LEFTOVERS, MARKS, OWNERS, QUERIES, RUNNING, answer_sizes_prefix, ended_prefix,
     id_in, id_under, key, large_prefix, past_links_prefix, read_key, running_prefix,
@@ -66,6 +67,7 @@ pub(super) struct QueryStore {
     etcd: Etcd,
     failed: FailureCounts,
     ledger: Option<JobLedger>,
+    known_ends: KnownEnds,
 }
 
 /// A query's entries at one moment.
@@ -124,7 +126,7 @@ pub(super) struct LargeQueries {
 
 impl QueryStore {
     pub(super) fn new(etcd: Etcd, failed: FailureCounts) -> QueryStore {
-        QueryStore { etcd, failed, ledger: None }
+        QueryStore { etcd, failed, ledger: None, known_ends: KnownEnds::default() }
     }
 
     pub(super) fn with_ledger(self, ledger: Arc<Ledger>, catalog: Catalog) -> QueryStore {
