@@ -237,7 +237,7 @@ impl Service for Node {
         let check = async {
             match &self.sessions {
                 Some(sessions) => sessions.check(secret).await,
-                None => self.tokens.check(secret).await,
+                None => crate::sign_on::under_settings(None, self.tokens.check(secret).await?),
             }
         };
         self.unless_etcd_is_lost(check).await

@@ -138,7 +138,9 @@ impl Host for Node {
         if self.tokens.stops_work(token, user, created / 1_000_000).await? {
             return Ok(Standing::Revoked);
         }
-        Ok(self.tokens.valid_one(token, user).await?.map_or(Standing::Lapsed, Standing::Valid))
+        let admitted = |token| crate::sign_on::under_settings(self.sessions.as_deref(), token).ok();
+        let token = self.tokens.valid_one(token, user).await?.and_then(admitted);
+        Ok(token.map_or(Standing::Lapsed, Standing::Valid))
     }
 
     async fn confirm(&self) -> Result<(), ApiError> {

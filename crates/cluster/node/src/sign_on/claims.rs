@@ -1,5 +1,6 @@
 //! Who a user is, by the claims in the provider's ID token and user info.
 
+use contrail_api::is_same_user;
 use contrail_settings::SignOnSettings;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -44,10 +45,7 @@ pub(super) fn identify(settings: &SignOnSettings, claims: &Value) -> Result<Iden
     };
     let user = text(&settings.user_claim)?;
     let address = verified_address(settings, claims, None);
-    if settings.user_claim == EMAIL && address.is_none() {
-        let reason = format!("the provider does not say that it has verified the address {user}");
-        return Err(Problem::Refused(reason));
-    }
+    check_name(settings, &user, claims, address.as_deref())?;
     if !could_sign_on_as(settings, &user) {
         return Err(Problem::Refused(format!("the name {user} is reserved for a service")));
     }
@@ -75,6 +73,29 @@ pub(super) fn verified_address(
     claims[EMAIL_VERIFIED].as_bool().unwrap_or(by_default).then(|| address.into())
 }
 
+/// Whether the provider says itself that it has verified the address, so that it need not be trusted.
+pub(super) fn vouches_for_address(claims: &Value) -> bool {
+    claims[EMAIL_VERIFIED] == true
+}
+
+/// Fails if the claims give the account another name than `user`, or if the name is an unverified address.
+pub(super) fn check_name(
+    settings: &SignOnSettings,
+    user: &str,
+    claims: &Value,
+    verified_address: Option<&str>,
+) -> Result<(), Problem> {
+    let name = claims[&settings.user_claim].as_str();
+    let reason = if let Some(name) = name.filter(|name| !is_same_user(name, user)) {
+        format!("the provider now calls {user} {name}")
+    } else if settings.user_claim == EMAIL && verified_address.is_none() {
+        format!("the provider does not say that it has verified the address {user}")
+    } else {
+        return Ok(());
+    };
+    Err(Problem::Refused(reason))
+}
+
 pub(super) fn check_domain(
     settings: &SignOnSettings,
     user: &str,
@@ -88,11 +109,7 @@ pub(super) fn check_domain(
     Err(Problem::Refused(format!("{user} has no verified address at one of the allowed domains")))
 }
 
-pub(super) fn check_group(
-    settings: &SignOnSettings,
-    user: &str,
-    groups: &[String],
-) -> Result<(), Problem> {
+fn check_group(settings: &SignOnSettings, user: &str, groups: &[String]) -> Result<(), Problem> {
     match settings.required_group.as_ref().filter(|required| !groups.contains(required)) {
         Some(required) => Err(Problem::Refused(format!("{user} is not in the group {required}"))),
         None => Ok(()),
@@ -123,6 +140,15 @@ pub(super) fn membership(
     }
     let mut groups = Vec::from_iter(groups.iter().flat_map(Value::as_str).map(str::to_owned));
     groups.sort();
+    membership_of(settings, user, groups)
+}
+
+/// What these groups give a user under the present settings.
+pub(super) fn membership_of(
+    settings: &SignOnSettings,
+    user: &str,
+    groups: Vec<String>,
+) -> Result<Membership, Problem> {
     check_group(settings, user, &groups)?;
     let administrator = settings.administrator_group.iter().any(|it| groups.contains(it));
     Ok(Membership { groups, administrator })

@@ -13,7 +13,7 @@ mod transport;
 use contrail_api::{ApiError, ErrorCode};
 
 pub(crate) use self::claims::{Account, Identity, Membership};
-pub(crate) use self::sessions::{Sessions, session_key};
+pub(crate) use self::sessions::{Sessions, session_key, under_settings};
 use crate::stored::unavailable;
 
 /// Why the provider has not confirmed a user. Only a refusal ends a session.

@@ -69,6 +69,12 @@ pub(super) struct Grant {
     /// The address that the provider last said it has verified. Not every recheck repeats it.
     #[serde(default)]
     verified_address: Option<String>,
+    /// The provider never said so, and the address counts only while `trust_unverified_email` is set.
+    #[serde(default)]
+    is_address_only_trusted: bool,
+    /// The settings `user_claim` and `groups_claim`, by which the session got its name and groups.
+    #[serde(default)]
+    claim_names: Option<[String; 2]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -192,32 +198,41 @@ impl Provider {
         }
     }
 
-    /// Asks whether the provider still accepts the user, and returns the user's groups if it tells
-    /// them. The provider may replace the refresh token, so keep `grant` even after an error.
+    /// Asks whether the provider still accepts the user, under that name. The groups are the earlier ones
+    /// unless it tells them. The provider may replace the refresh token, so keep `grant` even after an error.
     pub(super) async fn recheck(
         &self,
         user: &str,
         earlier_groups: &[String],
         grant: &mut Grant,
-    ) -> Result<Option<Membership>, Problem> {
+    ) -> Result<Membership, Problem> {
         let exchange = self.exchange(grant.flow, &self.for_rechecks).await?;
-        if grant.issuer != self.issuer || grant.client_id != *exchange.client.client_id() {
+        if grant.issuer != self.issuer
+            || grant.client_id != *exchange.client.client_id()
+            || *grant.claim_names.get_or_insert_with(|| self.claim_names()) != self.claim_names()
+        {
             return Err(Problem::Refused("the cluster's sign-on has been changed".into()));
         }
         let (claims, has_id_token) = self.current_claims(&exchange, grant).await?;
         // The address, or the settings that admitted the user, may have changed since the sign-on.
         let earlier = grant.verified_address.as_deref();
-        grant.verified_address = claims::verified_address(&self.settings, &claims, earlier);
-        claims::check_domain(&self.settings, user, grant.verified_address.as_deref())?;
+        let still_counts = self.settings.trust_unverified_email || !grant.is_address_only_trusted;
+        let address =
+            claims::verified_address(&self.settings, &claims, earlier.filter(|_| still_counts));
+        claims::check_name(&self.settings, user, &claims, address.as_deref())?;
+        claims::check_domain(&self.settings, user, address.as_deref())?;
+        grant.is_address_only_trusted = !claims::vouches_for_address(&claims)
+            && (grant.is_address_only_trusted || address.as_deref() != earlier);
+        grant.verified_address = address;
         // Some providers tell the groups only in ID tokens.
         grant.has_user_info_told_groups |= !has_id_token && self.lists_groups(&claims);
         grant.do_refreshes_omit_groups &= !self.lists_groups(&claims);
         let knows_groups =
             (has_id_token && !grant.do_refreshes_omit_groups) || grant.has_user_info_told_groups;
         if knows_groups {
-            claims::membership(&self.settings, user, &claims).map(Some)
+            claims::membership(&self.settings, user, &claims)
         } else {
-            claims::check_group(&self.settings, user, earlier_groups).map(|()| None)
+            claims::membership_of(&self.settings, user, earlier_groups.into())
         }
     }
 
@@ -313,6 +328,8 @@ impl Provider {
             has_user_info_told_groups,
             do_refreshes_omit_groups: false,
             verified_address: claims::verified_address(&self.settings, &claims, None),
+            is_address_only_trusted: !claims::vouches_for_address(&claims),
+            claim_names: Some(self.claim_names()),
         });
         // Later, a provider that never repeats the groups would look like one that has taken the last away.
         if self.lists_groups(&claims)
@@ -338,6 +355,10 @@ impl Provider {
             claims::add_user_info(&mut claims, info);
         }
         Ok(claims)
+    }
+
+    fn claim_names(&self) -> [String; 2] {
+        [self.settings.user_claim.clone(), self.settings.groups_claim.clone()]
     }
 
     fn lists_groups(&self, claims: &Value) -> bool {

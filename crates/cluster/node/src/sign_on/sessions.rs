@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Problem;
-use super::claims::could_sign_on_as;
+use super::claims::{could_sign_on_as, membership_of};
 use super::provider::{Confirmation, Grant, Provider, Redemption};
 use crate::access::REMEMBERED_MAX;
 use crate::queries::unix_milliseconds;
@@ -165,6 +165,10 @@ impl Sessions {
 
     /// Like [`Tokens::check`], but the provider must also have confirmed a session lately.
     pub(crate) async fn check(self: &Arc<Self>, secret: &Secret) -> Result<Token, ApiError> {
+        under_settings(Some(self), self.check_with_provider(secret).await?)
+    }
+
+    async fn check_with_provider(self: &Arc<Self>, secret: &Secret) -> Result<Token, ApiError> {
         let mut token = self.tokens.check(secret).await?;
         if !token.signed_on
             && !self.tokens.is_first_administrator(&token)
@@ -296,8 +300,7 @@ impl Sessions {
         let outcome = match answer.unwrap_or(Err(Problem::NoAnswer)) {
             Err(Problem::Refused(reason)) => return self.end(token, &reason).await,
             Err(problem) => Err(problem.into()),
-            Ok(Some(membership)) => self.tokens.set_membership(&token.id, &membership).await,
-            Ok(None) => Ok(()),
+            Ok(membership) => self.tokens.set_membership(&token.id, &membership).await,
         };
         let next_recheck_at = later(unix_milliseconds(), TURN.min(self.recheck_period() / 2));
         let record = match outcome {
@@ -338,6 +341,21 @@ impl Sessions {
     fn recheck_period(&self) -> Duration {
         Duration::from_secs(self.provider.settings.recheck_seconds.get().into())
     }
+}
+
+/// What the present settings leave of a token. It needs no recheck, so it also holds while the provider is down or
+/// the user is idle. `sessions` is `None` if the cluster has no sign-on.
+pub(crate) fn under_settings(
+    sessions: Option<&Sessions>,
+    mut token: Token,
+) -> Result<Token, ApiError> {
+    if token.signed_on {
+        let gone = || Problem::Refused("this cluster no longer has a sign-on provider".into());
+        let settings = &sessions.ok_or_else(gone)?.provider.settings;
+        let membership = membership_of(settings, &token.user, token.groups.clone())?;
+        token.administrator &= membership.administrator;
+    }
+    Ok(token)
 }
 
 /// The key of a token's record, which is deleted with the token.

@@ -137,6 +137,68 @@ async fn a_session_ends_once_the_settings_no_longer_admit_its_user() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_session_ends_once_the_provider_gives_its_account_another_name() {
+    let company = Company::start().await;
+    for (claim, gives_refresh_tokens) in [("email", true), ("email", false), ("upn", true)] {
+        company.provider.state().gives_refresh_tokens = gives_refresh_tokens;
+        let node = company.node(json!({"user_claim": claim}));
+        let secret = company.session(&node, json!({claim: "oncall@example.com"})).await;
+        for (name, is_let_in) in [("OnCall@example.com", true), ("ann@example.com", false)] {
+            company.provider.state().claims = json!({claim: name});
+            until_a_recheck_is_due().await;
+            assert_eq!(gets_in(&node, &secret).await, is_let_in, "{claim}: {name}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_follows_the_present_settings_though_the_provider_tells_little_or_nothing() {
+    let company = Company::start().await;
+    company.provider.state().user_info = json!({"groups": null});
+    company.provider.state().refreshed = json!({"groups": null});
+    let before = company.node(json!({"administrator_group": "interns"}));
+    let secret = company.session(&before, json!({"groups": ["interns"]})).await;
+    let token = company.tokens().check(&secret).await.unwrap();
+    assert!(token.administrator);
+    assert_eq!(under_settings(None, token).unwrap_err().code, ErrorCode::Unauthenticated);
+
+    // No recheck is due.
+    let after = company.node(json!({"administrator_group": "sre", "recheck_seconds": 3600}));
+    assert!(!after.check(&secret).await.unwrap().administrator);
+
+    until_a_recheck_is_due().await;
+    assert!(gets_in(&company.node(json!({"administrator_group": "sre"})), &secret).await);
+    assert!(!company.tokens().check(&secret).await.unwrap().administrator);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_ends_once_the_settings_no_longer_accept_the_claims_behind_it() {
+    let company = Company::start().await;
+    let before = company.node(json!({"trust_unverified_email": true}));
+    for (change, is_let_in) in [
+        (json!({}), true),
+        (json!({"trust_unverified_email": false}), false),
+        (json!({"user_claim": "upn"}), false),
+        (json!({"groups_claim": "roles"}), false),
+    ] {
+        let secret = company.session(&before, json!({"email_verified": null})).await;
+        until_a_recheck_is_due().await;
+        let after = company.node(merged(json!({"trust_unverified_email": true}), &change));
+        assert_eq!(gets_in(&after, &secret).await, is_let_in, "{change}");
+    }
+}
+
+/// Waits out a recheck that is slow.
+async fn gets_in(node: &Arc<Sessions>, secret: &Secret) -> bool {
+    loop {
+        match node.check(secret).await {
+            Err(error) if error.code == ErrorCode::Unavailable => until_a_recheck_is_due().await,
+            outcome => return outcome.is_ok(),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn user_info_that_stops_listing_groups_takes_the_last_group_away() {
     let company = Company::start().await;
     company.provider.state().gives_refresh_tokens = false;
