@@ -70,13 +70,15 @@ impl Node {
     }
 
     /// For the routes that are answered while etcd is not believed. Such an etcd may have lost the
-    /// token's revocation, so the store is asked. If that is away too, only the first administrator gets in.
+    /// token's revocation, so the store is asked. If that is away too, nobody gets in.
     pub(crate) async fn confirm_token(&self, token: &Token) -> Result<(), ApiError> {
-        let Err(doubt) = self.check_etcd(EtcdCheck::Recent).await else { return Ok(()) };
+        let Err(doubt) = self.check_etcd(EtcdCheck::Recent).await else {
+            // A rebuild may have ended since the token was looked up.
+            return self.unless_etcd_is_lost(self.tokens.check_again(token)).await;
+        };
         match timeout(STORE_PATIENCE, self.storage.catalog.is_revoked(&token.id)).await {
             Ok(Ok(false)) => Ok(()),
             Ok(Ok(true)) => Err(ApiError::new(ErrorCode::Unauthenticated, "the token is revoked")),
-            _ if self.tokens.is_first_administrator(token) => Ok(()),
             _ => Err(doubt),
         }
     }

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, RevokedToken, Token};
 use contrail_catalog::{Catalog, TOKENS_VERSION_KEY};
-use contrail_etcd::{Compare, CompareOp, Etcd, KeyValue, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, Era, Etcd, KeyValue, Txn, TxnOp};
 use contrail_settings::{NodeSettings, Secret};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,8 @@ struct TableCopy {
     revocations_seen: u64,
     /// The copy has every write that was acknowledged before this.
     true_at: Instant,
+    /// The era that this node believed as it read. What is read during a rebuild may lack revocations.
+    believed_era: Era,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -120,8 +122,7 @@ impl Tokens {
 
     pub(crate) async fn check(&self, secret: &Secret) -> Result<Token, ApiError> {
         let (hash, now) = (secret.hash(), Instant::now());
-        let trusted = self.copy().filter(|copy| copy.true_at + TRUST_FOR > now);
-        if let Some(Ok(token)) = trusted.map(|copy| copy.check(&hash)) {
+        if let Some(Ok(token)) = self.copy_if_trusted().map(|copy| copy.check(&hash)) {
             return Ok(token);
         }
         // The token may have been issued a moment ago, through another node.
@@ -140,6 +141,13 @@ impl Tokens {
             tokio::spawn(async move { tokens.trusted_copy().await.map(drop) });
         }
         token.map(|token| token.user)
+    }
+
+    /// The same for a token that has passed once.
+    pub(crate) async fn check_again(&self, token: &Token) -> Result<(), ApiError> {
+        let copy = self.trusted_copy().await?;
+        let unknown = || ApiError::new(ErrorCode::Unauthenticated, UNKNOWN_TOKEN);
+        copy.check(&copy.by_id.get(&token.id).ok_or_else(unknown)?.hash).map(drop)
     }
 
     /// Unlike [`Tokens::check`], this sees every change that has been acknowledged.
@@ -275,8 +283,13 @@ impl Tokens {
         Ok(copy.by_id.get(id).filter(works).or_else(other).map(|entry| entry.token.clone()))
     }
 
+    fn copy_if_trusted(&self) -> Option<TableCopy> {
+        let era = self.catalog.believed_era();
+        self.copy().filter(|copy| copy.true_at.elapsed() < TRUST_FOR && copy.believed_era == era)
+    }
+
     async fn trusted_copy(&self) -> Result<TableCopy, ApiError> {
-        match self.copy().filter(|copy| copy.true_at.elapsed() < TRUST_FOR) {
+        match self.copy_if_trusted() {
             Some(copy) => Ok(copy),
             None => self.copy_as_of(Instant::now()).await,
         }
@@ -376,7 +389,7 @@ impl Tokens {
         if let Some(left) = old.as_ref().and_then(|old| pause.checked_sub(old.true_at.elapsed())) {
             tokio::time::sleep(left).await;
         }
-        let true_at = Instant::now();
+        let (true_at, believed_era) = (Instant::now(), self.catalog.believed_era());
         let version = self.etcd.get(TOKENS_VERSION_KEY).await.map_err(unavailable)?;
         let version = version.as_ref().map_or(0, KeyValue::mod_revision);
         let revocations_seen = self.unstored.seen();
@@ -394,7 +407,7 @@ impl Tokens {
             .copy
             .lock()
             .unwrap()
-            .insert(TableCopy { by_id, version, revocations_seen, true_at })
+            .insert(TableCopy { by_id, version, revocations_seen, true_at, believed_era })
             .clone())
     }
 

@@ -5,14 +5,18 @@ use std::{fs, time::Duration};
 use contrail_api::{EpochList, ErrorCode, QueryState};
 use contrail_client::{Client, Error};
 use contrail_engine::Launcher;
+use contrail_etcd::{KeyValue, MEMBERS_PREFIX};
 use contrail_launcher::testing::TestCluster;
-use contrail_peers::PeerId;
+use contrail_peers::{Member, PeerId};
+use contrail_settings::NodeSettings;
 use tokio::{net::TcpListener, task::block_in_place};
 
+use crate::access::connect_to_etcd;
 use crate::harness::{
     GATEWAYS, NodeTask, Site, assert_answer, echo, ended, eventually, spawn_node,
 };
 use crate::outages::until_a_fault_strikes;
+use crate::rollbacks::Snapshot;
 use crate::store_gate::StoreGate;
 use crate::strangers::trusting;
 
@@ -129,6 +133,47 @@ async fn a_coordinator_that_alone_has_lost_the_store_gives_its_query_up() {
     .await;
 }
 
+/// It asks etcd, since a node without the store or a voucher answers nobody.
+async fn start_as_member(site: &Site, settings: NodeSettings) {
+    let (name, etcd) = (settings.name.clone(), connect_to_etcd(site).await);
+    NodeTask::start(settings);
+    let has_name = |entry: &KeyValue| entry.json().is_ok_and(|it: Member| it.view.name == name);
+    let is_listed =
+        async || etcd.list(MEMBERS_PREFIX).await.is_ok_and(|it| it.iter().any(has_name));
+    eventually("the node is a member", is_listed).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_revoked_first_token_opens_nothing_while_etcd_is_empty_and_the_store_is_away() {
+    let (_hole, nowhere) = black_hole().await;
+    let cluster = block_in_place(|| TestCluster::light(2)).unwrap();
+    let client = Client::new(&cluster.client_settings().unwrap()).unwrap();
+    let site = Site { cluster, client };
+    let mut node = NodeTask::start(site.cluster.node_settings(0).unwrap());
+    let client = site.through(0);
+    eventually("the node serves", async || client.cluster().await.is_ok()).await;
+    let first = client.session().await.unwrap().id;
+    let is_safe = async || match client.revoke_token(&first).await {
+        Ok(revoked) => !revoked.pending,
+        Err(error) => error.code() == Some(ErrorCode::Unauthenticated),
+    };
+    eventually("the store has the revocation", is_safe).await;
+    node.stop().await;
+    Snapshot::default().restore(&connect_to_etcd(&site).await).await;
+
+    // This one has never seen the revocation.
+    let mut stranded = site.cluster.node_settings(1).unwrap();
+    stranded.store.endpoints = vec![format!("https://{nowhere}")];
+    start_as_member(&site, stranded).await;
+    let (settings, http) = (site.settings_for(1), trusting(&site).build().unwrap());
+    let status = async |path: &str| {
+        let request = http.get(format!("{}{path}", settings.nodes[0]));
+        request.bearer_auth(settings.token.reveal()).send().await.unwrap().status().as_u16()
+    };
+    let paths = ["/v1/cluster", "/v1/cluster/load", "/v1/catalog/rebuild", "/metrics"];
+    assert_eq!(futures::future::join_all(paths.map(status)).await, [503; 4]);
+}
+
 /// The three nodes with the lowest IDs never have the store. Only a status is asked for, which adopts nothing.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_that_nobody_reads_ends_though_no_reaper_has_the_store() {
@@ -152,10 +197,7 @@ async fn a_query_that_nobody_reads_ends_though_no_reaper_has_the_store() {
 
     for mut stranded in reapers.map(settings_of) {
         stranded.store.endpoints = vec![format!("https://{nowhere}")];
-        NodeTask::start(stranded);
-    }
-    for reaper in reapers.map(|index| site.through(index)) {
-        eventually("the reaper is a member", async || reaper.cluster().await.is_ok()).await;
+        start_as_member(&site, stranded).await;
     }
     NodeTask::start(settings_of(sound));
     let status = ended(&site.client, &id).await;
@@ -172,7 +214,7 @@ async fn a_query_expires_though_the_first_reaper_has_no_store() {
     let mut site = Site { cluster, client };
     let mut by_id = [0, 1].map(|index| (index, site.cluster.node_settings(index).unwrap()));
     by_id.sort_by_key(|(_, settings)| PeerId::fresh(&settings.name));
-    let [(first, mut stranded), (second, mut sound)] = by_id;
+    let [(_, mut stranded), (second, mut sound)] = by_id;
     site.client = site.through(second);
 
     let mut node = NodeTask::start(sound.clone());
@@ -183,12 +225,7 @@ async fn a_query_expires_though_the_first_reaper_has_no_store() {
 
     stranded.store.endpoints = vec![format!("https://{nowhere}")];
     (stranded.limits.query_retention_seconds, sound.limits.query_retention_seconds) = (1, 1);
-    let (name, reaper) = (stranded.name.clone(), site.through(first));
-    NodeTask::start(stranded);
-    let is_listed = async || {
-        reaper.cluster().await.is_ok_and(|all| all.nodes.iter().any(|node| node.name == name))
-    };
-    eventually("the reaper is a member", is_listed).await;
+    start_as_member(&site, stranded).await;
     NodeTask::start(sound);
     let is_gone = async || {
         let status = site.client.status(&id).await;

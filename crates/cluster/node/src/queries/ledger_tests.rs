@@ -1,6 +1,7 @@
 //! The ledger against a real etcd that goes back, and a store in memory.
 
 mod expiry;
+mod revocations;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
