@@ -553,7 +553,11 @@ impl Coordinator {
         }
         self.queries.note_ending(&ownership.record, &record, &outcome, &progress);
         match self.is_stored(&record).await {
-            true => self.attempt.end(&record, outcome),
+            true => {
+                self.attempt.end(&record, outcome);
+                let settle = self.queries.query_store.settle_debt(ownership.id).boxed();
+                self.queries.parts.leave.run_until_cancelled(settle).await;
+            }
             // Its readers look in etcd, and hear of the end once the store has it.
             false => self.attempt.abandon(),
         }

@@ -1,5 +1,6 @@
 //! The ledger against a real etcd that goes back, and a store in memory.
 
+mod ends;
 mod expiry;
 mod revocations;
 
@@ -243,6 +244,7 @@ async fn a_rollback_loses_no_key_of_any_job_or_token_though_their_node_is_gone()
     let _running = (node.ask("running").await, link().await);
     let request = NewToken { user: "ann".into(), ..NewToken::default() };
     node.keeper.tokens.issue(request, "root").await.unwrap();
+    node.settle_debts().await;
     node.store_and_merge().await;
     let acknowledged = node.contents().await;
 

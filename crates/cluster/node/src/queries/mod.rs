@@ -300,6 +300,7 @@ impl Queries {
                 self.note_overruled(id, &record);
                 self.query_store.confirm_records([(id, &record)]).await?;
                 self.parts.catalog.leave_mark_soon();
+                _ = self.query_store.settle_debt(id).await;
                 // The next turn replies, unless etcd has been rebuilt without the change meanwhile.
             }
         }

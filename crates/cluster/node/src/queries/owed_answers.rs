@@ -2,6 +2,8 @@
 //!
 //! Such a query is done, and nobody may ever read it again. So a reaper tries it again, at ever longer
 //! intervals, until its answer is stored, its recording's bytes are gone, or it expires.
+//!
+//! The same round stores the end of any job whose node has not done so.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -33,7 +35,7 @@ impl Queries {
         arrears.retain(|id, _| debts.iter().any(|debt| debt.id == *id));
         for debt in debts {
             if let Err(error) = self.try_if_due(&debt, arrears.entry(debt.id).or_default()).await {
-                tracing::warn!(query = %debt.id, %error, "cannot store the query's answer yet");
+                tracing::warn!(query = %debt.id, %error, "cannot store the job's end or answer yet");
             }
         }
         Ok(())

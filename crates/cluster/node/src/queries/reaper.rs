@@ -1,4 +1,4 @@
-//! Looking after the queries that nobody is waiting for: adopting orphans, storing owed answers, deleting
+//! Looking after the queries that nobody is waiting for: adopting orphans, storing owed ends and answers, deleting
 //! the parts of answers that were given up or whose queries etcd has lost, and expiry.
 //!
 //! The few members with the lowest IDs do this, so its cost does not grow with the cluster. They

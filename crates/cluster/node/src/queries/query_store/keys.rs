@@ -16,7 +16,7 @@
 //! | `answer-sizes/USER/ID` | while its answer has parts that are wanted | their bytes in the store |
 //! | `answer-sizes/USER/ID-trace` | until a query with a large trace expires | likewise |
 //! | `marks/ID` | while it needs a coordinator, once it has run for a while | its furthest advance |
-//! | `debts/ID` | from when a query is done with its answer owed, until that is stored or the query expires | the recordings that it pins |
+//! | `debts/ID` | from a job's end until the store has that and its answer, or it expires; also while a flow runs | the recordings that it pins |
 //! | `leftovers/ID` | from an end with no stored answer until its parts are deleted | nothing |
 //! | `strays/ID` | while the store has parts of a query that etcd has lost | nothing; the revision orders expiry |
 //! | `divisions/ID` | from when its ranges are first asked for, until it expires | the sinks that they divide |

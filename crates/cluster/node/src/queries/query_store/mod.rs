@@ -2,7 +2,7 @@
 //!
 //! Each change is one transaction that compares revisions, so a late or repeated copy of it does
 //! nothing. A coordinator's writes compare the revision at which it became the owner. A quick query costs
-//! one write, another two, a long one some more for its mark, and any a few more each time it changes hands.
+//! one write, another three, a long one some more for its mark, and any a few more each time it changes hands.
 
 mod confirming;
 mod copying;
@@ -500,7 +500,7 @@ impl QueryStore {
             let key = record.idempotency_key.as_str();
             conditions.push(Compare::mod_revision(key, CompareOp::Less, joins_served + 1));
         }
-        let mut changes = end(ownership.id, record);
+        let mut changes = end(ownership.id, record, self.ledger.is_some());
         changes.extend(stored.into_iter().flat_map(|it| put_answer(ownership.id, record, it)));
         self.save_ending(ownership.id, record, stored, conditions, changes).await
     }
@@ -515,7 +515,7 @@ impl QueryStore {
         let record = &Record { last_era: snapshot.era(), ..record.clone() };
         let changes = match record.state.needs_coordinator() {
             true => disown(snapshot.id, record),
-            false => end(snapshot.id, record),
+            false => end(snapshot.id, record, self.ledger.is_some()),
         };
         self.save_ending(snapshot.id, record, None, snapshot.unchanged(), changes).await
     }
@@ -641,13 +641,15 @@ fn disown(id: QueryId, record: &Record) -> Vec<TxnOp> {
     vec![TxnOp::put(key(QUERIES, id), encode(record), None), TxnOp::delete(key(OWNERS, id), None)]
 }
 
-fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
+/// With `awaits_store`, the job has a [debt](debts) until the ledger has this end.
+fn end(id: QueryId, record: &Record, awaits_store: bool) -> Vec<TxnOp> {
     let mut changes = disown(id, record);
     changes.extend([
         TxnOp::delete(key(MARKS, id), None),
         TxnOp::delete(key(&running_prefix(&record.user), id), None),
         TxnOp::put(key(ended_prefix(record), id), record.user.as_str(), None),
     ]);
+    changes.extend(debts::at_end(id, record, awaits_store));
     match &record.job {
         Job::Link(_) => {
             changes.push(free_key(id, record));
@@ -656,7 +658,6 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
             changes.push(TxnOp::put(key(&past_links_prefix(record), id), verdict, None));
         }
         Job::Query(_) => {
-            changes.extend(debts::settle(id, record));
             changes.extend(pins::pin_if_without_counts(id, record));
             if record.state.needs_no_parts() {
                 changes.push(TxnOp::put(key(LEFTOVERS, id), "", None));

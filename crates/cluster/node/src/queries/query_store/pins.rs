@@ -64,7 +64,7 @@ impl QueryStore {
     }
 }
 
-/// An owed answer may wait for days between its attempts, and its pins then name no user.
+/// The pins of a query that has ended name no user, since an owed answer may wait for days between its attempts.
 ///
 /// Pins that the query's end might leave behind are listed with the debts, where a reaper finds them.
 pub(super) fn pin(id: QueryId, record: &Record) -> Vec<TxnOp> {

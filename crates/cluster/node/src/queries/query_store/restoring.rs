@@ -153,9 +153,12 @@ impl JobEntry {
     }
 
     fn place_in_order(&self) -> (Stage, u64) {
-        match self.record.state.ending() {
-            Some(ending) => (Stage::Settled, ending.unix_milliseconds),
-            None => (Stage::Running, self.record.submitted_unix_milliseconds),
+        let submitted = self.record.submitted_unix_milliseconds;
+        match (self.record.state.ending(), &self.record.job) {
+            (Some(ending), _) => (Stage::Settled, ending.unix_milliseconds),
+            (None, Job::Query(_)) => (Stage::Running, submitted),
+            // Of two links of one graph the later goes on, since the earlier had ended, though the store lacks that.
+            (None, Job::Link(_)) => (Stage::Running, u64::MAX - submitted),
         }
     }
 
@@ -286,14 +289,14 @@ impl QueryStore {
         let (id, record) = (entry.id, &entry.record);
         let mut changes = match record.state.needs_coordinator() {
             true => [start(id, record), disown(id, record)].concat(),
-            false => end(id, record),
+            false => end(id, record, false),
         };
         if let Job::Link(link) = record.job {
             let Some(cancelled) = record.cancelled_by("a later link", None) else {
                 return Ok(changes);
             };
             if self.running_link(link.recording, link.policy).await?.is_some() {
-                return Ok(end(id, &cancelled));
+                return Ok(end(id, &cancelled, false));
             }
         }
         let idempotency_key = record.idempotency_key.as_str();
