@@ -67,8 +67,10 @@ impl Catalog {
         self.store.put(&layout::revocation(revocation), PutPayload::new()).await?;
         // If etcd has gone back meanwhile, the mark must not vouch for one that lacks the revocation.
         let restore = [format!("{REVOCATIONS}{revocation}"), TOKENS_VERSION_KEY.into()];
+        // Only the first token never expires. It is valid unless a key says otherwise, so it always gets this second one.
+        let is_lost = revocation.expires_unix_seconds.map(|_| absent(&revocation.pending_key()));
         let restore = Txn::new()
-            .when([absent(&revocation.pending_key())])
+            .when(Vec::from_iter(is_lost))
             .and_then(restore.map(|key| TxnOp::put(key, "", None)));
         self.leave_mark_with(vec![TxnOp::txn(restore)]).await?;
         self.change([], [TxnOp::delete(revocation.pending_key(), None)]).await.map(drop)

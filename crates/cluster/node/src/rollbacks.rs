@@ -53,6 +53,8 @@ impl Node {
     async fn restore_own_keys(&self) -> anyhow::Result<()> {
         self.streams.restore_tips().await?;
         self.keeper.catch_up().await?;
+        // The ledger may have no token, and never has the first.
+        self.tokens.enter_revocations().await?;
         Ok(self.queries.restore_ages().await?)
     }
 

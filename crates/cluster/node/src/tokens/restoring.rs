@@ -77,7 +77,7 @@ impl Tokens {
         for lost in &tokens {
             self.restore_one(lost, &copy).await?;
         }
-        Ok(())
+        self.enter_revocations().await
     }
 
     async fn restore_one(&self, lost: &TokenEntry, copy: &TableCopy) -> Result<(), ApiError> {

@@ -2,16 +2,17 @@
 //!
 //! Until the store has a revocation, every node that has seen it keeps it, and applies it again if etcd loses it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, RevokedToken, Token};
 use contrail_catalog::{Revocation, restored_revocations};
-use contrail_etcd::{DeleteOptions, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, DeleteOptions, Txn, TxnOp};
 use contrail_settings::Secret;
+use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{Entry, ID_LENGTH, TableCopy, Tokens, key};
+use super::{Entry, ID_LENGTH, PREFIX, TableCopy, Tokens, key};
 use crate::queries::unix_milliseconds;
 use crate::stored::{decode, unavailable};
 
@@ -20,6 +21,7 @@ const SIGN_ONS: &str = "/contrail/sign-on-counts/";
 /// Each session can leave a revocation in the store for over a week. A sign-out is never refused, so
 /// this is what bounds them.
 pub(super) const SIGN_ONS_PER_DAY_MAX: i64 = 500;
+const WRITES_AT_ONCE: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A node works without its disk, and the reply says that the revocation is not safe in any case.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
@@ -139,13 +141,38 @@ impl Tokens {
         let known = Vec::from_iter(known.chain(self.unstored.list()));
         let restored = restored_revocations(&self.etcd).await.map_err(unavailable)?;
         for revocation in known.into_iter().chain(restored) {
-            if let Some(entry) = by_id.get_mut(&revocation.token).filter(|it| !it.stops_work()) {
-                entry.token.revoked = true;
-                entry.is_signed_out = revocation.revoked_unix_milliseconds.is_none();
-                entry.revoked_unix_milliseconds = revocation.revoked_unix_milliseconds;
+            if let Some(entry) = by_id.get_mut(&revocation.token) {
+                entry.apply(&revocation);
             }
         }
         Ok(by_id)
+    }
+
+    /// Writes the revocations that etcd has from the store into their tokens' entries. Otherwise the loss of
+    /// one key would bring a token back.
+    pub(crate) async fn enter_revocations(&self) -> Result<(), ApiError> {
+        let restored = restored_revocations(&self.etcd).await.map_err(unavailable)?;
+        if restored.is_empty() {
+            return Ok(());
+        }
+        let stored = self.etcd.list(PREFIX).await.map_err(unavailable)?;
+        let revisions: HashMap<_, _> =
+            stored.iter().map(|found| (found.key(), found.mod_revision())).collect();
+        let (mut by_id, mut changed) = (self.table_of(&stored), HashSet::new());
+        for revocation in &restored {
+            if by_id.get_mut(&revocation.token).is_some_and(|entry| entry.apply(revocation)) {
+                changed.insert(&revocation.token);
+            }
+        }
+        let write = |id: &String| {
+            let revision = revisions.get(key(id).as_bytes()).copied().unwrap_or(0);
+            let unchanged = Compare::mod_revision(key(id), CompareOp::Equal, revision);
+            self.write(&by_id[id], vec![unchanged], Vec::new())
+        };
+        for some in Vec::from_iter(changed).chunks(WRITES_AT_ONCE) {
+            try_join_all(some.iter().map(|id| write(id))).await?;
+        }
+        Ok(())
     }
 }
 
@@ -156,6 +183,17 @@ impl TableCopy {
 }
 
 impl Entry {
+    /// False if the entry says as much already.
+    fn apply(&mut self, revocation: &Revocation) -> bool {
+        let revoked_at = revocation.revoked_unix_milliseconds;
+        let is_news = !self.token.revoked || self.is_signed_out && revoked_at.is_some();
+        if is_news {
+            (self.token.revoked, self.is_signed_out) = (true, revoked_at.is_none());
+            self.revoked_unix_milliseconds = revoked_at;
+        }
+        is_news
+    }
+
     pub(super) fn sign_out_if_valid(&self) -> Option<TxnOp> {
         self.why_ended().is_none().then(|| self.revocation().note_as_pending())
     }

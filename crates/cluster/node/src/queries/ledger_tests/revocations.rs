@@ -25,3 +25,36 @@ async fn tokens_that_a_node_has_read_before_a_rebuild_ended_let_nobody_in_afterw
     assert_eq!(tokens.check(&secret).await.unwrap_err().code, ErrorCode::Unauthenticated);
     assert_eq!(tokens.check_again(&token).await.unwrap_err().code, ErrorCode::Unauthenticated);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_single_lost_key_brings_a_revoked_token_back_before_or_after_a_rebuild() {
+    let node = Node::of_new_cluster().await;
+    let first = node.cluster.client_settings().unwrap().token;
+    let secrets = [first, Secret::new(node.issue("ann").await.secret)];
+    let mut ids = Vec::new();
+    for secret in &secrets {
+        ids.push(node.keeper.tokens.check(secret).await.unwrap().id);
+        node.revoke(ids.last().unwrap()).await;
+    }
+    for is_rebuilt in [false, true] {
+        let keys_of_tokens = async || {
+            let mut keys = node.snapshot().await;
+            keys.retain(|it| ids.iter().any(|id| it.key_str().unwrap().contains(id)));
+            keys
+        };
+        if is_rebuilt {
+            for entry in keys_of_tokens().await {
+                node.write(TxnOp::delete(entry.key(), None)).await;
+            }
+            node.another().await.keeper.catch_up().await.unwrap();
+        }
+        for lost in keys_of_tokens().await {
+            node.write(TxnOp::delete(lost.key(), None)).await;
+            let tokens = node.another().await.keeper.tokens;
+            for secret in &secrets {
+                assert!(tokens.check(secret).await.is_err(), "without {:?}", lost.key_str());
+            }
+            node.write(TxnOp::put(lost.key(), lost.value(), None)).await;
+        }
+    }
+}
