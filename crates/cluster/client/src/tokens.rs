@@ -2,7 +2,8 @@
 
 use contrail_api::{
     ACCEPTS_PENDING, AuditFilter, AuditPage, DeviceAuthorization, IDEMPOTENCY_KEY, IssuedToken,
-    NewToken, RevokedToken, SignOnGrant, SignOnOutcome, Token, TokenList,
+    NewToken, RevocationScope, RevokedToken, SignOnGrant, SignOnOutcome, Token, TokenList,
+    TokenParty,
 };
 
 use crate::{Client, Error, Method};
@@ -26,7 +27,7 @@ impl Client {
     }
 
     pub async fn end_session(&self) -> Result<RevokedToken, Error> {
-        self.revoke("/v1/session").await
+        self.revoke("/v1/session", RevocationScope::default()).await
     }
 
     pub async fn audit(&self, filter: &AuditFilter) -> Result<AuditPage, Error> {
@@ -47,11 +48,20 @@ impl Client {
     }
 
     pub async fn revoke_token(&self, id: &str) -> Result<RevokedToken, Error> {
-        self.revoke(&format!("/v1/tokens/{id}")).await
+        self.revoke_token_among(id, None).await
     }
 
-    async fn revoke(&self, path: &str) -> Result<RevokedToken, Error> {
+    /// For one of all the tokens of its user, or of its issuer, which the caller revokes in turn.
+    pub async fn revoke_token_among(
+        &self,
+        id: &str,
+        all_of: Option<TokenParty>,
+    ) -> Result<RevokedToken, Error> {
+        self.revoke(&format!("/v1/tokens/{id}"), RevocationScope { all_of }).await
+    }
+
+    async fn revoke(&self, path: &str, scope: RevocationScope) -> Result<RevokedToken, Error> {
         let (name, value) = ACCEPTS_PENDING;
-        self.json(|node| node.request(Method::DELETE, path).header(name, value)).await
+        self.json(|node| node.request(Method::DELETE, path).query(&scope).header(name, value)).await
     }
 }

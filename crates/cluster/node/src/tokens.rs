@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, RevokedToken, Token};
+use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, RevokedToken, Token, TokenParty};
 use contrail_catalog::{Catalog, TOKENS_VERSION_KEY};
 use contrail_etcd::{Compare, CompareOp, Era, Etcd, KeyValue, Txn, TxnOp};
 use contrail_settings::{NodeSettings, Secret};
@@ -87,6 +87,9 @@ struct Entry {
     /// When an administrator last revoked it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     revoked_unix_milliseconds: Option<u64>,
+    /// That administrator meant to revoke all the tokens of its user, or of its issuer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    revoked_with_all_of: Option<TokenParty>,
     /// The user was signed out because etcd had lost the session.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     was_lost: bool,
@@ -295,7 +298,16 @@ impl Tokens {
         }
     }
 
+    #[cfg(test)]
     pub(crate) async fn revoke(&self, id: &str) -> Result<RevokedToken, ApiError> {
+        self.revoke_among(id, None).await
+    }
+
+    pub(crate) async fn revoke_among(
+        &self,
+        id: &str,
+        all_of: Option<TokenParty>,
+    ) -> Result<RevokedToken, ApiError> {
         let copy = self.copy_as_of(Instant::now()).await?;
         let mut entry = copy.by_id.get(id).ok_or_else(|| unknown(id))?.clone();
         // A repeat waits for the same revocation, or else a slow store would never be in time.
@@ -303,6 +315,7 @@ impl Tokens {
             entry.is_signed_out = false;
             entry.revoked_unix_milliseconds = Some(unix_milliseconds());
         }
+        entry.revoked_with_all_of = all_of.or(entry.revoked_with_all_of);
         self.withdraw(entry, Vec::new()).await
     }
 
@@ -438,6 +451,7 @@ impl Entry {
             is_signed_out: false,
             is_ended_by_provider: false,
             revoked_unix_milliseconds: None,
+            revoked_with_all_of: None,
             was_lost: false,
             regrouped_unix_milliseconds: None,
         }

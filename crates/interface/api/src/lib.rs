@@ -67,7 +67,8 @@ pub use reruns::{
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;
 pub use tokens::{
-    ACCEPTS_PENDING, IssuedToken, NewToken, RevokedToken, Token, TokenList, is_same_user,
+    ACCEPTS_PENDING, IssuedToken, NewToken, RevocationScope, RevokedToken, Token, TokenList,
+    TokenParty, is_same_user,
 };
 pub use views::{
     AnswerPage, AnswerPageRequest, Cell, EventPage, EventSearch, EventSide, Excerpt,

@@ -1,7 +1,7 @@
 //! Users and their tokens. A user exists by having a token.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// The header by which a client says that it can tell a pending revocation from a safe one.
 pub const ACCEPTS_PENDING: (&str, &str) = ("prefer", "respond-async");
@@ -47,6 +47,22 @@ pub struct IssuedToken {
     pub token: Token,
     /// The bearer token itself. It is shown only this once.
     pub secret: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RevocationScope {
+    /// Give it if you are revoking all the tokens of this one's user, or of its issuer, one by one. Should the
+    /// list have lacked one because etcd had lost it, that one then comes back revoked.
+    #[param(inline)]
+    pub all_of: Option<TokenParty>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenParty {
+    User,
+    Issuer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -3,7 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use anyhow::{anyhow, ensure};
-use contrail_api::{ErrorCode, NewToken, Token, is_same_user};
+use contrail_api::{ErrorCode, NewToken, Token, TokenParty, is_same_user};
 use contrail_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -79,7 +79,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             issued_by.map_or(Ok(()), |_| check_issuers_are_known(&tokens))
         }
         Action::Revoke(Selection { id: Some(id), .. }) => {
-            check_stored(&revoke(&client, vec![id]).await?)
+            check_stored(&revoke(&client, vec![id], None).await?)
         }
         Action::Revoke(selection) => revoke_all(&client, &selection).await,
     }
@@ -100,7 +100,9 @@ async fn revoke_all(client: &Client, selection: &Selection) -> anyhow::Result<()
     // The caller's own token goes last, since it is needed for the others.
     let own = client.session().await?.id;
     let (own, others) = tokens.iter().map(|token| token.id.clone()).partition(|id| *id == own);
-    let pending = [revoke(client, others).await?, revoke(client, own).await?].concat();
+    let all_of = Some(if selection.user.is_some() { TokenParty::User } else { TokenParty::Issuer });
+    let pending =
+        [revoke(client, others, all_of).await?, revoke(client, own, all_of).await?].concat();
     tokens.into_iter().try_for_each(|token| print(&Token { revoked: true, ..token }))?;
     check_stored(&pending).and(completeness)
 }
@@ -124,9 +126,13 @@ fn check_issuers_are_known(tokens: &[Token]) -> anyhow::Result<()> {
 }
 
 /// Gives the IDs of the tokens whose revocation is still pending.
-async fn revoke(client: &Client, mut ids: Vec<String>) -> anyhow::Result<Vec<String>> {
+async fn revoke(
+    client: &Client,
+    mut ids: Vec<String>,
+    all_of: Option<TokenParty>,
+) -> anyhow::Result<Vec<String>> {
     let own = client.session().await?.id;
-    let revoke_one = async |id: String| match client.revoke_token(&id).await {
+    let revoke_one = async |id: String| match client.revoke_token_among(&id, all_of).await {
         // The caller's own token is refused even here once its revocation is stored.
         Err(error) if id == own && error.code() == Some(ErrorCode::Unauthenticated) => Ok(None),
         outcome => outcome.map(|revoked| revoked.pending.then_some(id)),

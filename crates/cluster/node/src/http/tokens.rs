@@ -7,8 +7,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use contrail_api::{
-    ACCEPTS_PENDING, ApiError, IDEMPOTENCY_KEY, IssuedToken, NewToken, RevokedToken, Token,
-    TokenList,
+    ACCEPTS_PENDING, ApiError, IDEMPOTENCY_KEY, IssuedToken, NewToken, RevocationScope,
+    RevokedToken, Token, TokenList,
 };
 use contrail_settings::Secret;
 use serde::Serialize;
@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 use super::Routes;
 use super::admission::bearer;
 use super::audit::AuditNote;
-use super::extract::{Administrator, Caller, JsonBody, Path, malformed};
+use super::extract::{Administrator, Caller, JsonBody, Parameters, Path, malformed};
 use crate::Node;
 use crate::stored::{encode, unavailable};
 
@@ -85,16 +85,18 @@ async fn list_tokens(
 ///
 /// While the store lacks the revocation, a rollback of etcd could undo it. The reply is then 503, or 202
 /// with `Prefer: respond-async`. Repeat until 200.
-#[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
+#[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens",
+    params(("id" = String, Path), RevocationScope),
     responses((status = OK, body = RevokedToken), (status = ACCEPTED, body = RevokedToken),
         (status = "default", body = ApiError)))]
 async fn revoke_token(
     State(node): State<Arc<Node>>,
     _: Administrator,
     Path(id): Path<String>,
+    Parameters(scope): Parameters<RevocationScope>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let revoked = node.tokens.revoke(&id).await?;
+    let revoked = node.tokens.revoke_among(&id, scope.all_of).await?;
     tracing::info!(token = id, user = revoked.token.user, "revoked a token");
     Ok(reply_to_revocation(revoked, &headers))
 }

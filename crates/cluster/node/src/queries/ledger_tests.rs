@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use contrail_api::{
     AuditEntry, AuditFilter, AuditedAction, ErrorCode, IssuedToken, NewToken, QueryState,
+    TokenParty,
 };
 use contrail_catalog::{Catalog, Revocation};
 use contrail_engine::QueryId;
@@ -348,7 +349,7 @@ async fn a_token_that_a_revocation_of_its_user_has_missed_comes_back_revoked() {
     let marks = node.store.list(Some(&"marks".into())).map(|mark| Ok(mark?.location));
     node.store.delete_stream(marks.boxed()).count().await;
     node.roll_back(&snapshot).await;
-    tokens.revoke(&known).await.unwrap();
+    tokens.revoke_among(&known, Some(TokenParty::User)).await.unwrap();
     node.store_and_merge().await;
     node.keep_house().await;
     let listed = tokens.list().await.unwrap();
@@ -661,7 +662,7 @@ async fn a_node_that_is_held_up_at_any_step_of_restoring_tokens_revokes_none() {
     const REBUILD_KEY: &str = "/contrail/catalog/rebuild";
     let node = Node::of_new_cluster().await;
     let (valid, revoked) = (node.issue("ann").await, node.issue("bob").await);
-    node.keeper.tokens.revoke(&revoked.token.id).await.unwrap();
+    node.keeper.tokens.revoke_among(&revoked.token.id, Some(TokenParty::Issuer)).await.unwrap();
     let other = Node::start(node.cluster.clone(), node.store.clone()).await;
     eventually(async || other.keeper.catalog.check_etcd_now().await.is_ok()).await;
     node.write(TxnOp::put("/contrail/catalog/rebuilder", "", None)).await;

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use contrail_api::{ApiError, ErrorCode};
+use contrail_api::{ApiError, ErrorCode, TokenParty, is_same_user};
 use contrail_catalog::Revocation;
 use contrail_etcd::Txn;
 use serde::{Deserialize, Serialize};
@@ -89,12 +89,16 @@ impl Tokens {
         }
         let conditions = vec![entry.is_new()];
         // Once etcd is believed without the token, a revocation of all that are like it passes it over.
-        let may_have_meant_it = |other: &Entry| {
+        let has_meant_it = |other: &Entry| {
+            let (one, its) = (&entry.token, &other.token);
+            let names = other.revoked_with_all_of.and_then(|party| match party {
+                TokenParty::User => Some((&one.user, &its.user)),
+                TokenParty::Issuer => one.issued_by.as_ref().zip(its.issued_by.as_ref()),
+            });
             other.revoked_unix_milliseconds >= Some(lost.issued_unix_milliseconds)
-                && (other.token.user == entry.token.user
-                    || other.token.issued_by == entry.token.issued_by)
+                && names.is_some_and(|(one, its)| is_same_user(one, its))
         };
-        if !copy.by_id.values().any(may_have_meant_it) {
+        if !copy.by_id.values().any(has_meant_it) {
             return self.write(&entry, conditions, Vec::new()).await;
         }
         match self.catalog.check_etcd_now().await {

@@ -58,3 +58,27 @@ async fn no_single_lost_key_brings_a_revoked_token_back_before_or_after_a_rebuil
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_token_comes_back_revoked_only_if_a_revocation_has_meant_it() {
+    let node = Node::of_new_cluster().await;
+    let tokens = &node.keeper.tokens;
+    for (number, (all_of, lost_user, is_meant)) in [
+        (None, "leaver", false),
+        (Some(TokenParty::User), "routing", false),
+        (Some(TokenParty::User), "leaver", true),
+        (Some(TokenParty::Issuer), "routing", true),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        // No two turns share a millisecond.
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        let (lost, known) = (node.issue(lost_user).await, node.issue("leaver").await);
+        node.write(TxnOp::delete(format!("/contrail/tokens/{}", lost.token.id), None)).await;
+        tokens.revoke_among(&known.token.id, all_of).await.unwrap();
+        eventually(async || node.keeper.catch_up_on_tokens().await.is_ok()).await;
+        let outcome = tokens.check_afresh(&Secret::new(lost.secret)).await;
+        assert_eq!(outcome.is_err(), is_meant, "case {number}: {outcome:?}");
+    }
+}
