@@ -77,6 +77,9 @@ pub struct SignOnSettings {
     // (`journal/safe-sign-on.md`).
     #[serde(default)]
     pub personal_tokens: bool,
+    /// Names without `service:` that are those of services all the same. Nobody can sign on under one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub services: Vec<String>,
     // Makes its members administrators, so that they need no token issued by hand. Off by default,
     // since only you know the group's name, and administrators read every recording. Set it if the
     // provider has a group of just your operators. No gain was measured, and no journal entry

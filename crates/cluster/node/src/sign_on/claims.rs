@@ -46,9 +46,7 @@ pub(super) fn identify(settings: &SignOnSettings, claims: &Value) -> Result<Iden
     let user = text(&settings.user_claim)?;
     let address = verified_address(settings, claims, None);
     check_name(settings, &user, claims, address.as_deref())?;
-    if !could_sign_on_as(settings, &user) {
-        return Err(Problem::Refused(format!("the name {user} is reserved for a service")));
-    }
+    check_not_reserved(settings, &user)?;
     if !settings.allowed_domains.is_empty() {
         text(EMAIL)?;
     }
@@ -118,7 +116,18 @@ fn check_group(settings: &SignOnSettings, user: &str, groups: &[String]) -> Resu
 
 /// Whether an account at the provider could have this name. Any other name is a service's.
 pub(super) fn could_sign_on_as(settings: &SignOnSettings, name: &str) -> bool {
-    !name.starts_with(SERVICE_PREFIX) && (settings.user_claim != EMAIL || name.contains('@'))
+    !is_declared_service(settings, name) && (settings.user_claim != EMAIL || name.contains('@'))
+}
+
+pub(super) fn is_declared_service(settings: &SignOnSettings, name: &str) -> bool {
+    name.starts_with(SERVICE_PREFIX) || settings.services.iter().any(|it| is_same_user(it, name))
+}
+
+pub(super) fn check_not_reserved(settings: &SignOnSettings, user: &str) -> Result<(), Problem> {
+    match could_sign_on_as(settings, user) {
+        true => Ok(()),
+        false => Err(Problem::Refused(format!("the name {user} is reserved for a service"))),
+    }
 }
 
 /// A user whose groups are known only in part is refused, and not let in with fewer rights.

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Problem;
-use super::claims::{could_sign_on_as, membership_of};
+use super::claims::{check_not_reserved, could_sign_on_as, is_declared_service, membership_of};
 use super::provider::{Confirmation, Grant, Provider, Redemption};
 use crate::access::REMEMBERED_MAX;
 use crate::queries::unix_milliseconds;
@@ -175,7 +175,8 @@ impl Sessions {
             && self.must_sign_on(&token.user)
         {
             let reason = "people must sign on to this cluster, and this token was issued to a \
-                          person's name; run `contrail login`";
+                          name that a person could have; run `contrail login`, or for a service have an \
+                          operator list the name in `access.sign_on.services`";
             return Err(ApiError::new(ErrorCode::Unauthenticated, reason));
         }
         let is_fresh =
@@ -207,7 +208,8 @@ impl Sessions {
     ///
     /// A service whose name lacks the prefix may renew a token that it has, and so keep its recordings.
     pub(crate) async fn check_may_issue_to(&self, user: &str) -> Result<(), ApiError> {
-        if self.provider.settings.personal_tokens || user.starts_with(SERVICE_PREFIX) {
+        let settings = &self.provider.settings;
+        if settings.personal_tokens || is_declared_service(settings, user) {
             return Ok(());
         }
         let has_token = self.tokens.list().await?.iter().any(|token| token.user == user);
@@ -216,7 +218,8 @@ impl Sessions {
         }
         let reason = format!(
             "people must sign on to this cluster, so tokens are issued only to names that begin \
-             with `{SERVICE_PREFIX}`. An operator can allow others with `personal_tokens = true`"
+             with `{SERVICE_PREFIX}`. An operator can list a service's older name in \
+             `access.sign_on.services`, or allow any name with `personal_tokens = true`"
         );
         Err(ApiError::new(ErrorCode::MalformedRequest, reason))
     }
@@ -352,6 +355,7 @@ pub(crate) fn under_settings(
     if token.signed_on {
         let gone = || Problem::Refused("this cluster no longer has a sign-on provider".into());
         let settings = &sessions.ok_or_else(gone)?.provider.settings;
+        check_not_reserved(settings, &token.user)?;
         let membership = membership_of(settings, &token.user, token.groups.clone())?;
         token.administrator &= membership.administrator;
     }

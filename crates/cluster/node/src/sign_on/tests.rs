@@ -513,6 +513,27 @@ async fn tokens_are_issued_only_to_services_unless_the_operator_allows_personal_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_listed_service_keeps_its_name_and_its_tokens_and_nobody_signs_on_under_that_name() {
+    let company = Company::start().await;
+    let before = company.node(json!({"user_claim": "upn", "recheck_seconds": 3600}));
+    let names = ["routing", "Billing@example.com"];
+    let after =
+        company.node(json!({"user_claim": "upn", "recheck_seconds": 3600, "services": names}));
+    for name in names.map(str::to_lowercase) {
+        after.check_may_issue_to(&name).await.unwrap();
+        let request = NewToken { user: name.clone(), ..NewToken::default() };
+        let secret = Secret::new(company.tokens().issue(request, "root").await.unwrap().secret);
+        assert!(before.check(&secret).await.unwrap_err().message.contains("sign_on.services"));
+        assert_eq!(after.check(&secret).await.unwrap().user, name);
+
+        let claims = json!({"upn": name});
+        let earlier_session = company.session(&before, claims.clone()).await;
+        assert!(after.check(&earlier_session).await.unwrap_err().message.contains("reserved"));
+        assert!(company.sign_on(&after, claims).await.unwrap_err().message.contains("reserved"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_sign_on_does_not_wait_behind_a_flood_from_another_address() {
     const FLOOD: usize = 1000;
     let company = Company::start().await;
