@@ -100,7 +100,7 @@ impl Catalog {
             } else {
                 tracing::error!(
                     key,
-                    "the store's copy is damaged; delete the key to free the name"
+                    "the store's copy is damaged; `contrail token release-name` frees the name"
                 );
                 UNKNOWN
             };

@@ -60,6 +60,14 @@ impl Client {
         self.revoke(&format!("/v1/tokens/{id}"), RevocationScope { all_of }).await
     }
 
+    /// Lets the next account that signs on as `user` have that name.
+    pub async fn release_name(&self, user: &str) -> Result<(), Error> {
+        let path = format!("/v1/accounts/{}", crate::queries::in_path(user));
+        self.exchange(|node| node.request(Method::DELETE, &path), reqwest::Response::bytes)
+            .await
+            .map(drop)
+    }
+
     async fn revoke(&self, path: &str, scope: RevocationScope) -> Result<RevokedToken, Error> {
         let (name, value) = ACCEPTS_PENDING;
         self.json(|node| node.request(Method::DELETE, path).query(&scope).header(name, value)).await

@@ -50,16 +50,15 @@ async fn earlier_spelling(
     token_holders: &[&str],
 ) -> Result<String, ApiError> {
     let claims = catalog.list().await.map_err(unavailable)?;
-    let accounts = etcd.range(ACCOUNTS_PREFIX, GetOptions::new().with_prefix().with_keys_only());
-    let accounts = accounts.await.map_err(unavailable)?.take_kvs();
-    let bound = accounts.iter().flat_map(|it| str::from_utf8(&it.key()[ACCOUNTS_PREFIX.len()..]));
+    let bound = bound_names(etcd).await?;
+    let bound = bound.iter().map(String::as_str);
     let owners = claims.iter().map(|claim| &*claim.label.owner);
     let mut known = owners.chain(bound).chain(token_holders.iter().copied());
     Ok(known.find(|known| is_same_user(known, name)).unwrap_or(name).into())
 }
 
 /// A name stays with one person, though the provider may give the address to another. Only the
-/// operator's change of the provider, or of its `subject_claim`, binds names anew.
+/// operator's change of the provider, or of its `subject_claim`, or a [`release`], binds names anew.
 pub(crate) async fn bind(catalog: &Catalog, user: &str, account: &Account) -> Result<(), ApiError> {
     let key = account_key(user);
     let is_comparable =
@@ -83,6 +82,35 @@ pub(crate) async fn bind(catalog: &Catalog, user: &str, account: &Account) -> Re
             .map_err(unavailable)?;
     }
     Err(unavailable("the nodes disagree on the sign-on provider"))
+}
+
+/// Lets the next account that signs on under the name have it. Returns once the store has that.
+pub(crate) async fn release(etcd: &Etcd, catalog: &Catalog, name: &str) -> Result<(), ApiError> {
+    // No provider has this issuer, so `bind` takes the name for free.
+    let nobody = encode(&Account { issuer: String::new(), claim: None, id: String::new() });
+    let mut users = bound_names(etcd).await?;
+    users.retain(|user| is_same_user(user, name));
+    if users.is_empty() {
+        let reason = format!("no account has signed on as {name}");
+        return Err(ApiError::new(ErrorCode::MalformedRequest, reason));
+    }
+    for key in users.iter().map(|user| account_key(user)) {
+        let before = catalog.identity(&key).await.map_err(unavailable)?;
+        let proposal = catalog.propose_identity(&key, before.as_ref(), nobody.clone());
+        proposal.await.map_err(unavailable)?;
+        let after = catalog.identity(&key).await.map_err(unavailable)?;
+        if after.is_none_or(|after| after.value() != nobody) {
+            return Err(unavailable("the name's account has just changed; ask again"));
+        }
+    }
+    Ok(())
+}
+
+async fn bound_names(etcd: &Etcd) -> Result<Vec<String>, ApiError> {
+    let accounts = etcd.range(ACCOUNTS_PREFIX, GetOptions::new().with_prefix().with_keys_only());
+    let accounts = accounts.await.map_err(unavailable)?.take_kvs();
+    let names = accounts.iter().flat_map(|it| str::from_utf8(&it.key()[ACCOUNTS_PREFIX.len()..]));
+    Ok(names.map(String::from).collect())
 }
 
 fn check(name: &str) -> Result<(), ApiError> {

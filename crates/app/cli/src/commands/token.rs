@@ -49,6 +49,8 @@ enum Action {
     },
     /// Make every node refuse a token, or all tokens of somebody who has left
     Revoke(Selection),
+    /// Hand a user's name, with its recordings, to the next account that signs on under it
+    ReleaseName { user: String },
 }
 
 #[derive(Debug, clap::Args)]
@@ -82,6 +84,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             check_stored(&revoke(&client, vec![id], None).await?)
         }
         Action::Revoke(selection) => revoke_all(&client, &selection).await,
+        Action::ReleaseName { user } => Ok(client.release_name(&user).await?),
     }
 }
 

@@ -28,6 +28,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(issue_token, list_tokens))
         .routes(routes!(revoke_token))
         .routes(routes!(session, end_session))
+        .routes(routes!(release_name))
 }
 
 /// Issues a token. For administrators.
@@ -99,6 +100,19 @@ async fn revoke_token(
     let revoked = node.tokens.revoke_among(&id, scope.all_of).await?;
     tracing::info!(token = id, user = revoked.token.user, "revoked a token");
     Ok(reply_to_revocation(revoked, &headers))
+}
+
+/// Lets the next account that signs on under this user's name have it, with its recordings. For administrators.
+#[utoipa::path(delete, path = "/v1/accounts/{id}", tag = "tokens",
+    params(("id" = String, Path, description = "The user's name")),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn release_name(
+    State(node): State<Arc<Node>>,
+    _: Administrator,
+    Path(user): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    crate::user_names::release(&node.etcd, &node.storage.catalog, &user).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// The caller's own token.

@@ -299,6 +299,28 @@ async fn a_name_keeps_its_account_and_its_spelling_when_etcd_is_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_is_released_stays_free_when_etcd_is_lost() {
+    let (_cluster, tokens) = &start().await;
+    tokio::spawn(tokens.catalog.clone().keep_rebuilding());
+    let sign_on = async |sub: &str| {
+        let identity = || identity("ann@example.com", "issuer", sub);
+        let session = async || tokens.begin_session(identity(), Secret::generate(), 60, None).await;
+        patiently(session).await.map(drop)
+    };
+    let release = async |name: &str| {
+        patiently(async || user_names::release(&tokens.etcd, &tokens.catalog, name).await).await
+    };
+    sign_on("former").await.unwrap();
+    assert_eq!(release("bob@example.com").await, Err(ErrorCode::MalformedRequest));
+    for _repeat in 0..2 {
+        release("ANN@example.com").await.unwrap();
+    }
+    empty_etcd(&tokens.etcd).await;
+    assert_eq!(sign_on("heir").await, Ok(()));
+    assert_eq!(sign_on("former").await, Err(ErrorCode::Forbidden));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_name_is_given_away_while_only_a_backup_knows_its_account() {
     let (_cluster, tokens) = &start().await;
     let write = async |change| tokens.etcd.txn(Txn::new().and_then([change])).await.unwrap();
