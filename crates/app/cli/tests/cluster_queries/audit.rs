@@ -156,7 +156,7 @@ async fn without_the_store_nothing_tells_of_a_recording_but_tokens_can_be_revoke
 
     site.on(GATEWAYS, TestCluster::start);
     let logged = entries(&site, "--user administrator").await;
-    let request = format!("DELETE /v1/tokens/{}", leaver.token.id);
+    let request = format!("DELETE /v1/tokens/{}?all_of=user", leaver.token.id);
     assert!(logged.iter().any(|entry| entry.action.request == request), "{logged:?}");
 }
 
