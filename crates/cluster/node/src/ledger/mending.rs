@@ -40,7 +40,7 @@ impl Keeper {
     }
 
     async fn store_what_is_lacking(&self, ledger: &Contents, era: Era) -> Result<(), ApiError> {
-        let mut jobs = JobCopier::new(&self.etcd, Source::Cluster);
+        let mut jobs = JobCopier::new(&self.etcd, Source::Cluster, u64::MAX);
         let (mut next, mut text) = (Some(self.tokens.all_in(Source::Cluster).await?.0), Vec::new());
         while let Some(entries) = next {
             for entry in entries.iter().filter(|entry| ledger.lacks(&entry.summary())) {

@@ -1,5 +1,6 @@
 //! The ledger against a real etcd that goes back, and a store in memory.
 
+mod damage;
 mod ends;
 mod expiry;
 mod revocations;
@@ -38,8 +39,6 @@ use crate::old_spools::OldSpools;
 use crate::sign_on::{Identity, Membership};
 use crate::tokens::Tokens;
 use crate::tokens::tests::{connect, eventually, hold_up_after, identity};
-
-mod damage;
 
 const RECORDING: RecordingId = RecordingId([7; 32]);
 

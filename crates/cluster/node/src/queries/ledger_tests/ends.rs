@@ -43,7 +43,7 @@ async fn an_end_that_nobody_reads_is_stored_though_its_node_dies_and_keeps_its_p
 
     node.rebuild_as_of(&snapshot).await;
     node.keeper.catch_up().await.unwrap();
-    assert_eq!(node.query_store.read(done.id).await.unwrap().index, b"index");
+    assert_eq!(node.query_store.read(done.id).await.unwrap().index, sound_index());
     assert_eq!(node.state(cancelled.id).await, Ok(QueryState::Cancelled));
     assert_eq!(node.state(link.id).await, Ok(QueryState::Done));
     assert!(node.pins().await.is_empty());
