@@ -1,46 +1,66 @@
 //! How long a guest and its peers may go on after the recorder was told to stop.
+//!
+//! No limit counts the time for which the recorder holds the guest up to save its run.
 
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// Only the guest's own work counts, so that a busy or paused machine cuts no orderly exit short.
-const MOST_WORK: Duration = Duration::from_secs(2);
-/// For a guest that mostly waits, for the disk.
+/// For a guest that computes, only its work counts, so that a busy machine cuts no orderly exit short.
+const GRACE: Duration = Duration::from_secs(4);
+/// From the signal on, however little of that time the guest has had.
 const MOST_TIME: Duration = Duration::from_secs(10);
-/// How long peers have for taking the guest's last bytes.
-const PEERS_TIME: Duration = Duration::from_secs(4);
 
 /// For use on the guest's thread.
 #[derive(Debug)]
 pub(crate) struct ExitTimer {
-    started_at: Instant,
-    work_before: Duration,
+    signalled_at: Instant,
+    grace_start: Moment,
+    chore_start: Option<Moment>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Moment {
+    time: Instant,
+    /// The thread's CPU time.
+    work: Duration,
 }
 
 impl ExitTimer {
     pub(crate) fn start() -> ExitTimer {
-        ExitTimer { started_at: Instant::now(), work_before: work_of_this_thread() }
+        let now = Moment::now();
+        ExitTimer { signalled_at: now.time, grace_start: now, chore_start: None }
+    }
+
+    /// The guest has only now heard of the stop.
+    pub(crate) fn renew_grace(&mut self) {
+        self.grace_start = Moment::now();
+    }
+
+    pub(crate) fn set_paused(&mut self, is_paused: bool) {
+        let now = Moment::now();
+        if let Some(Moment { time, work }) = self.chore_start {
+            self.signalled_at += now.time - time;
+            self.grace_start.time += now.time - time;
+            self.grace_start.work += now.work.saturating_sub(work);
+        }
+        self.chore_start = is_paused.then_some(now);
     }
 
     pub(crate) fn has_run_out(&self) -> bool {
-        self.work() >= MOST_WORK || self.started_at.elapsed() >= MOST_TIME
+        let now = Moment::now();
+        now.work >= self.grace_start.work + GRACE || now.time >= self.signalled_at + MOST_TIME
     }
 
-    pub(crate) fn has_run_out_for_peers(&self) -> bool {
-        self.started_at.elapsed() >= PEERS_TIME
-    }
-
-    /// Whether the traffic must end, so that the guest has time to exit by itself.
-    pub(crate) fn has_run_out_for_traffic(&self) -> bool {
-        self.work() >= MOST_WORK / 2 || self.has_run_out_for_peers()
-    }
-
-    fn work(&self) -> Duration {
-        work_of_this_thread().saturating_sub(self.work_before)
+    /// Whether the guest may no longer wait, for traffic or for a peer to take its bytes.
+    pub(crate) fn has_run_out_for_waits(&self) -> bool {
+        self.grace_start.time.elapsed() >= GRACE
     }
 }
 
-fn work_of_this_thread() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+impl Moment {
+    fn now() -> Moment {
+        let work = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        Moment { time: Instant::now(), work }
+    }
 }

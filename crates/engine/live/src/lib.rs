@@ -14,6 +14,7 @@ mod connection;
 mod control;
 mod exit_timer;
 mod files;
+mod guest_end;
 mod inbox;
 mod network;
 mod old_kit;
@@ -32,7 +33,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use contrail_machine::{Channel, Cpu, Received, Time};
+use contrail_machine::{Channel, Cpu, End, Received, Time};
 use contrail_recording::{CONTROL_CHANNEL, Traffic, TrafficError};
 use rand::RngCore;
 use tokio_util::sync::CancellationToken;
@@ -42,6 +43,7 @@ use crate::{
     connection::{Connection, Output},
     control::{Notice, Request, Version},
     exit_timer::ExitTimer,
+    guest_end::EndListener,
     inbox::Inbox,
     network::Network,
     standard_input::StandardInput,
@@ -50,6 +52,7 @@ use crate::{
 };
 pub use crate::{
     files::{FileError, HostFiles},
+    guest_end::{Crash, GuestEnd},
     old_kit::is_from_an_old_kit,
     surroundings::{Destination, Listener, Surroundings},
     tls::{TlsClient, TlsServer},
@@ -76,6 +79,7 @@ pub struct Bridge {
     /// It starts when the stop is noticed.
     exit_timer: Option<ExitTimer>,
     phase: Phase,
+    end_listener: Option<EndListener>,
     /// A guest that gets no [`Notice::Stop`] takes the end of its traffic for a clean end of every
     /// input. This is set if that may have cut a message. What it makes of that must reach nobody.
     is_misled: bool,
@@ -89,7 +93,7 @@ enum Phase {
     Serving,
     /// It has had [`Notice::Stop`], and may finish what it has begun.
     Stopping,
-    /// Its traffic has ended.
+    /// Its traffic has ended. If it had the notice, it was waiting for more, and so has not finished.
     Stopped,
 }
 
@@ -139,6 +143,7 @@ impl Bridge {
             stop,
             exit_timer: None,
             phase: Phase::Serving,
+            end_listener: None,
             is_misled: false,
             next_write: None,
         })
@@ -149,21 +154,26 @@ impl Bridge {
         self.standard_output.failure.clone()
     }
 
+    /// `listener` is called on the guest's thread as soon as the guest has ended, recorded or not.
+    pub fn on_end(&mut self, listener: impl FnOnce(GuestEnd) + Send + 'static) {
+        self.end_listener = Some(EndListener(Box::new(listener)));
+    }
+
     fn guest_clock(&mut self) -> Time {
         self.steady_time().unwrap_or_else(|| self.clock.look())
     }
 
     /// `None` until the recorder is told to stop.
-    fn exit_timer(&mut self) -> Option<&ExitTimer> {
+    fn exit_timer(&mut self) -> Option<&mut ExitTimer> {
         if self.exit_timer.is_none() && self.stop.is_cancelled() {
             self.exit_timer = Some(ExitTimer::start());
             self.network.wind_down();
         }
-        self.exit_timer.as_ref()
+        self.exit_timer.as_mut()
     }
 
     fn peers_are_out_of_time(&mut self) -> bool {
-        self.exit_timer().is_some_and(ExitTimer::has_run_out_for_peers)
+        self.exit_timer().is_some_and(|timer| timer.has_run_out_for_waits())
     }
 
     /// Waits until the guest has a message, or the traffic has ended. False if `limit` comes first.
@@ -189,6 +199,9 @@ impl Bridge {
             }
             self.standard_input.take_if(|input| input.collect(&mut self.inbox));
             if self.inbox.is_empty() && !self.can_bring_more() {
+                if self.phase == Phase::Stopping {
+                    self.phase = Phase::Stopped;
+                }
                 break;
             }
             self.collect(began, limit);
@@ -224,12 +237,17 @@ impl Bridge {
     }
 
     fn follow_the_stop(&mut self) {
-        let Some(is_over) = self.exit_timer().map(ExitTimer::has_run_out_for_traffic) else {
-            return;
-        };
+        let is_serving = self.phase == Phase::Serving;
+        let Some(timer) = self.exit_timer() else { return };
+        if is_serving {
+            timer.renew_grace();
+        }
+        // A guest that only looks for traffic is still at work.
+        let is_over = timer.has_run_out_for_waits()
+            && self.deadline.is_none_or(|deadline| deadline > Instant::now());
         match (self.phase, self.inbox.version) {
             (Phase::Serving, Version::Four) => {
-                self.inbox.notify(Notice::Stop);
+                self.inbox.notify_first(Notice::Stop);
                 self.phase = Phase::Stopping;
             }
             (Phase::Serving, version) => {
@@ -325,7 +343,13 @@ impl Bridge {
             Request::Start(version) if !has_started => self.start(version),
             Request::Start(_) => {}
             _ if !has_started => {}
-            Request::Wait(span) => self.deadline = Instant::now().checked_add(span),
+            Request::Wait(span) => {
+                self.deadline = Instant::now().checked_add(span);
+                // A busy guest seldom looks, so the stop must not wait behind other messages.
+                if self.inbox.version == Version::Four && self.phase == Phase::Serving {
+                    self.follow_the_stop();
+                }
+            }
             Request::Alarm(time) => self.alarm = Some(time),
             Request::Listen(port) => self.network.ports.listen(port),
             Request::Unlisten(port) => self.network.ports.unlisten(port),
@@ -490,12 +514,27 @@ impl Traffic for Bridge {
         self.network.note_unread(&self.inbox);
         self.network.flush();
         self.standard_output.flush(Duration::ZERO, &mut self.inbox);
-        let has_run_out = self.exit_timer().is_some_and(ExitTimer::has_run_out);
+        let has_run_out = self.exit_timer().is_some_and(|timer| timer.has_run_out());
         // A program for Linux is ended as if by SIGKILL, which resets no connection by itself.
         if has_run_out && self.inbox.version < Version::Four {
             self.network.abort_where(Connection::is_unfinished_client);
         }
         has_run_out
+    }
+
+    fn is_stopping(&mut self) -> bool {
+        self.stop.is_cancelled()
+    }
+
+    fn set_held_up(&mut self, is_held_up: bool) {
+        self.exit_timer.iter_mut().for_each(|timer| timer.set_paused(is_held_up));
+    }
+
+    fn note_end(&mut self, end: End) {
+        let was_cut_off = self.phase == Phase::Stopped && self.inbox.version == Version::Four;
+        if let Some(EndListener(listener)) = self.end_listener.take() {
+            listener(GuestEnd::of(end, was_cut_off));
+        }
     }
 
     fn finish(&mut self) -> Result<(), TrafficError> {

@@ -36,7 +36,7 @@ use crate::{
     Traffic, TrafficError,
     checkpoint::CheckpointWriter,
     elf::ElfFile,
-    manifest::{MAX_INSTRUCTIONS, MAX_MANIFEST_BYTES, MAX_PROGRAM_BYTES, MAX_SPAN_INSTRUCTIONS},
+    manifest::{MAX_CHECKPOINT_GAP, MAX_INSTRUCTIONS, MAX_MANIFEST_BYTES, MAX_PROGRAM_BYTES, MAX_SPAN_INSTRUCTIONS},
     maps::MapWriter,
     storage::Storage,
     stream::StreamWriter,
@@ -397,17 +397,7 @@ impl<'a> Recorder<'a> {
                     return Ok(End::Fault(Fault::CutShort));
                 }
             }
-            if chore == Some(Chore::Checkpoint) || self.schedule.is_due(instructions) {
-                self.take_checkpoint();
-            }
-            match chore.filter(|_| self.saved < instructions) {
-                Some(Chore::Length) => {
-                    self.tails += 1;
-                    self.save(OpenChunks::Copy, PartKind::Length);
-                }
-                Some(Chore::InterimSave) => self.save_interim(),
-                Some(Chore::Checkpoint | Chore::Review) | None => {}
-            }
+            self.holding_up(|recorder| recorder.do_chores(chore));
             if instructions == slice_end {
                 slice_end.0 += SLICE_INSTRUCTIONS;
                 let report = Progress {
@@ -432,6 +422,36 @@ impl<'a> Recorder<'a> {
                     return self.stop();
                 }
             }
+        }
+    }
+
+    /// Does work that must not count against a guest that has been told to stop.
+    fn holding_up<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.world.calls.traffic.set_held_up(true);
+        let outcome = work(self);
+        self.world.calls.traffic.set_held_up(false);
+        outcome
+    }
+
+    fn do_chores(&mut self, chore: Option<Chore>) {
+        let instructions = self.machine.cpu.instructions;
+        if chore == Some(Chore::Checkpoint) || self.schedule.is_due(instructions) {
+            // A checkpoint can take seconds, and the run's end is about to be saved without one.
+            let last_chance = InstructionCount(self.checkpoints.last().0 + MAX_CHECKPOINT_GAP);
+            if instructions < last_chance && self.world.calls.traffic.is_stopping() {
+                self.schedule.put_off(last_chance);
+                self.set_checkpoint_timer();
+            } else {
+                self.take_checkpoint();
+            }
+        }
+        match chore.filter(|_| self.saved < instructions) {
+            Some(Chore::Length) => {
+                self.tails += 1;
+                self.save(OpenChunks::Copy, PartKind::Length);
+            }
+            Some(Chore::InterimSave) => self.save_interim(),
+            Some(Chore::Checkpoint | Chore::Review) | None => {}
         }
     }
 

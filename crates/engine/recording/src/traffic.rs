@@ -8,7 +8,7 @@ use std::{
 };
 
 use contrail_machine::{
-    Channel, Cpu, Fault, InstructionCount, RANDOM_CHANNEL, Received, Time, World,
+    Channel, Cpu, End, Fault, InstructionCount, RANDOM_CHANNEL, Received, Time, World,
 };
 
 pub use pipe::PipedTraffic;
@@ -92,6 +92,17 @@ pub trait Traffic {
     fn has_lost_patience(&mut self) -> bool {
         false
     }
+
+    /// Whether a live guest has been given a few last seconds in which to exit.
+    fn is_stopping(&mut self) -> bool {
+        false
+    }
+
+    /// The recorder begins or ends work of its own, for which the guest must wait.
+    fn set_held_up(&mut self, _is_held_up: bool) {}
+
+    /// A live guest has ended so, whatever has become of its recording.
+    fn note_end(&mut self, _end: End) {}
 
     /// The run has ended. This is the last chance to find fault with what the guest left unread.
     fn finish(&mut self) -> Result<(), TrafficError> {

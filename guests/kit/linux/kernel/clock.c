@@ -15,8 +15,10 @@ int64_t clock_now(void) {
 }
 
 int64_t clock_recent(void) {
-    if (!is_recent) reading = contrail_clock();
+    if (is_recent) return reading;
+    reading = contrail_clock();
     is_recent = true;
+    if (traffic_is_live) thread_note_reading(reading);
     return reading;
 }
 

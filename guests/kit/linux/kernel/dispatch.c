@@ -25,7 +25,7 @@ long __kit_syscall(long number, long a, long b, long c, long d, long e, long f) 
     if ((size_t)number >= sizeof calls / sizeof *calls || !calls[number].name)
         return unsupported("a call that Linux does not have", ENOSYS);
     if (!calls[number].handle) return unsupported(calls[number].name, ENOSYS);
-    __kit_tick();
+    thread_note_call();
     for (;;) {
         long result = calls[number].handle(a, b, c, d, e, f);
         bool restarts = signals_due(current_thread) && signals_deliver();

@@ -76,6 +76,21 @@ void signal_send(struct thread *thread, int signal, struct signal_cause cause) {
     if (thread && accepts(thread, signal)) thread_end_wait(thread, -EINTR);
 }
 
+/* No exit handler runs, as on Linux. A stop is no failure, and so its SIGTERM gives the code 0. */
+static _Noreturn void die_of(int signal) {
+    /* A fault shows where the program crashed. */
+    if (BIT(signal) & CRASHES) machine_fault();
+    exit_process(signal == SIGTERM && traffic_is_stopping ? 0 : 128 + signal);
+}
+
+void signal_send_stop(void) {
+    struct thread *thread = recipient_of(SIGTERM);
+    bool is_fatal = actions[SIGTERM].handler == SIG_DFL;
+    /* It must not wait for that thread's turn. */
+    if (thread && is_fatal && !(thread->awaited_signals & BIT(SIGTERM))) die_of(SIGTERM);
+    signal_send(NULL, SIGTERM, (struct signal_cause){.code = SI_USER});
+}
+
 bool signal_is_wanted(int signal) {
     struct thread *thread = recipient_of(signal);
     bool has_handler = actions[signal].handler != SIG_DFL && actions[signal].handler != SIG_IGN;
@@ -100,11 +115,7 @@ static siginfo_t take(uint64_t signals) {
 static void run_handler(siginfo_t *information) {
     int signal = information->si_signo;
     struct action action = actions[signal];
-    if (action.handler == SIG_DFL) {
-        /* A fault shows where the program crashed. */
-        if (BIT(signal) & CRASHES) machine_fault();
-        exit_process(128 + signal);
-    }
+    if (action.handler == SIG_DFL) die_of(signal);
     if (action.flags & SA_RESETHAND) actions[signal].handler = SIG_DFL;
     uint64_t *blocked = &current_thread->blocked_signals;
     ucontext_t context = {0};
@@ -150,6 +161,8 @@ SYSCALL(rt_sigaction, int signal, const struct action *action, struct action *ol
 }
 
 SYSCALL(rt_sigprocmask, int how, const uint64_t *signals, uint64_t *old) {
+    /* A signal that was given to this thread must not be held back from the others. */
+    signals_deliver();
     uint64_t *blocked = &current_thread->blocked_signals, before = *blocked;
     if (signals) {
         if (how == SIG_BLOCK) *blocked |= *signals;

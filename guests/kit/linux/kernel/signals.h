@@ -1,5 +1,5 @@
-/* Signals come from the program itself, from its timers, and from the end of the traffic. A handler
- * runs when its thread leaves the kernel. */
+/* Signals come from the program itself, from its timers, from a stop, and from the end of the
+ * traffic. A handler runs when its thread leaves the kernel. */
 #pragma once
 
 #include <signal.h>
@@ -26,6 +26,8 @@ static inline uint64_t signals_due(const struct thread *thread) {
 
 /* With no `thread`, it goes to any that does not block it. */
 void signal_send(struct thread *thread, int signal, struct signal_cause cause);
+/* Sends the SIGTERM of a stop. */
+void signal_send_stop(void);
 /* Whether the program has a handler for it, or waits for it. */
 bool signal_is_wanted(int signal);
 /* Runs the handlers that are due, and says whether an interrupted call should be made again. */

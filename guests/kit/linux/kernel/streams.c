@@ -8,8 +8,6 @@ enum {
     PIPE_BYTES = 64 << 10,
     /* A program that writes this often with no wait is made to look whether its peer has gone. */
     MOST_UNCHECKED_WRITES = 16,
-    /* Standard output seldom loses its reader, and each look adds events to the recording. */
-    MOST_UNCHECKED_PRINTS = 1024,
 };
 
 size_t send_window;
@@ -69,8 +67,8 @@ static long read_stream(struct file *file, void *bytes, size_t capacity, int fla
 static bool is_due_for_a_look(struct stream *stream) {
     if (stream->intakes != traffic_intakes) stream->unchecked_writes = 0;
     stream->intakes = traffic_intakes;
-    unsigned most = stream->family ? MOST_UNCHECKED_WRITES : MOST_UNCHECKED_PRINTS;
-    return stream->channel != NO_CHANNEL && ++stream->unchecked_writes > most;
+    return stream->family && stream->channel != NO_CHANNEL &&
+           ++stream->unchecked_writes > MOST_UNCHECKED_WRITES;
 }
 
 static long write_stream(struct file *file, const void *bytes, size_t length, UNUSED int flags) {

@@ -11,6 +11,10 @@
 /* A time slice is counted in system calls and atomic operations, since a guest cannot count its
  * instructions. Each slice that runs out adds a few events to the recording. */
 enum { SLICE_TICKS = 16384, BUSY_CALL_TICKS = SLICE_TICKS / 32 };
+/* A program that computes much between its calls would then hear of a stop too late. So in live
+ * traffic a slice also ends by the clock, which is read at least once in so many system calls. */
+#define SLICE_SPAN (50 * MILLISECOND)
+enum { MOST_CALLS_PER_READING = 16 };
 
 void switch_context(struct context *from, const struct context *to);
 void thread_entry(void);
@@ -25,6 +29,9 @@ static struct thread first_thread = {
 struct thread *current_thread = &first_thread;
 unsigned thread_count = 1;
 int __kit_ticks_left = SLICE_TICKS;
+/* The slice's first reading of the clock, or 0. */
+static int64_t slice_start;
+static int calls_since_reading, calls_per_reading = MOST_CALLS_PER_READING;
 
 /* A thread that has exited stays in the ring, and on its stack, until another runs. */
 static struct {
@@ -47,14 +54,14 @@ static void begin_slice(void) {
     static uint32_t noise;
     noise = noise * 1664525 + 1013904223;
     __kit_ticks_left = SLICE_TICKS - (noise >> 28);
+    slice_start = calls_since_reading = 0;
 }
 
-static bool was_signalled;
-
-/* The run is ending, and every thread waits. The program gets one SIGTERM, if it wants that.
- */
+/* The traffic has ended, and every thread waits. */
 static void terminate(void) {
-    static bool is_exiting;
+    static bool was_signalled, is_exiting;
+    /* The program has had its SIGTERM, and its time. */
+    if (traffic_is_stopping) exit_process(128 + SIGKILL);
     if (!was_signalled && signal_is_wanted(SIGTERM)) {
         was_signalled = true;
         signal_send(NULL, SIGTERM, (struct signal_cause){.code = SI_USER});
@@ -62,8 +69,6 @@ static void terminate(void) {
         if (process_signals && !traffic_is_live) timers_expire(timers_earliest());
         return;
     }
-    /* As at a SIGTERM on Linux, no exit handler may run, since it would take the work for done. */
-    if (traffic_is_stopping) exit_process(0);
     if (is_exiting || thread_count > 1 || exited.thread) exit_process(0);
     is_exiting = true;
     thread_end_wait(current_thread, 0);
@@ -76,7 +81,7 @@ static void schedule(void) {
     for (; to->is_waiting; to = to->next) {
         if (to != from) continue;
         begin_slice();
-        if (traffic_has_ended || (traffic_is_stopping && !was_signalled)) terminate();
+        if (traffic_has_ended) terminate();
         else traffic_wait();
     }
     if (to == from) return;
@@ -132,12 +137,32 @@ void thread_note_busy(void) {
     if (__kit_ticks_left <= 0) thread_yield();
 }
 
-void __kit_end_slice(void) {
+static void end_slice(void) {
     begin_slice();
     unread_tell();
-    if (thread_count == 1 && timers_earliest() == NEVER) return;
-    thread_yield();
+    if (thread_count == 1 && timers_earliest() == NEVER) traffic_poll_if_live();
+    else thread_yield();
+}
+
+void __kit_end_slice(void) {
+    end_slice();
     signals_deliver();
+}
+
+void thread_note_reading(int64_t now) {
+    calls_since_reading = 0;
+    if (!slice_start) slice_start = now;
+    if (now - slice_start < SLICE_SPAN) return;
+    __kit_ticks_left = 0;
+    calls_per_reading = 1;
+}
+
+void thread_note_call(void) {
+    if (traffic_is_live && ++calls_since_reading >= calls_per_reading) {
+        calls_per_reading = MIN(2 * calls_per_reading, MOST_CALLS_PER_READING);
+        clock_now();
+    }
+    if (--__kit_ticks_left <= 0) end_slice();
 }
 
 struct thread *thread_find(int id) {

@@ -38,4 +38,9 @@ void thread_end_wait(struct thread *thread, long result);
 void thread_yield(void);
 /* A call that might have waited did not. A loop of such calls must not keep traffic out. */
 void thread_note_busy(void);
+/* Counts a system call towards the slice. A signal that comes meanwhile is left to interrupt that
+ * call, or a program that has just looked at its handler's flag could go on to wait for ever. */
+void thread_note_call(void);
+/* The clock of live traffic has been read. */
+void thread_note_reading(int64_t now);
 struct thread *thread_find(int id);

@@ -6,6 +6,7 @@
 
 #include "clock.h"
 #include "files.h"
+#include "signals.h"
 #include "streams.h"
 
 enum { MESSAGE_BYTES = 16 << 10 };
@@ -135,6 +136,7 @@ static void obey(char *rest, bool is_waiting) {
         if (is_waiting) timers_expire(timers_earliest());
     } else if (strcmp(verb, "stop") == 0) {
         traffic_is_stopping = true;
+        signal_send_stop();
     } else if (strcmp(verb, "clock") == 0) {
         clock_set_wall_lead(atoll(rest));
     } else if (strcmp(verb, "failed") == 0) {

@@ -7,12 +7,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use bytesize::ByteSize;
 use contrail_api::{NewUpload, unix_nanoseconds};
-use contrail_machine::{End, Fault};
 use contrail_recording::{
-    Ending, Error, LatestEvent, Notice, Options, Progress, Recording, Reserve, Retention, Saving,
+    Error, LatestEvent, Notice, Options, Progress, Recording, Reserve, Retention, Saving,
     Sequels, Traffic, record_and_save, record_service,
 };
 use contrail_spool::{Address, Login, Spool, Succession, recording_store};
@@ -98,15 +97,14 @@ impl Destination {
     }
 
     /// Records live or piped traffic. It goes to a disk first, and goes on whatever becomes of that.
-    /// It fails in the end if the guest was a live service, and has crashed.
+    /// Gives the name under which `contrail info` finds the run's end.
     pub(crate) async fn record_unrepeatable(
         &self,
         run: &Run<'_>,
-        mut traffic: Box<dyn Traffic>,
+        traffic: Box<dyn Traffic>,
         spools: &SpoolRoot,
         signals: &Signals,
-    ) -> anyhow::Result<()> {
-        let is_service = traffic.real_time().is_some();
+    ) -> anyhow::Result<String> {
         let saved = async {
             let recording = match &self.out {
                 Some(path) => run.record_into_folder(path, traffic).await?,
@@ -127,12 +125,8 @@ impl Destination {
         signals.exit_if_held_up(LAST_WORDS_PATIENCE, status);
         let (recording, description) = saved?;
         output::line(description)?;
-        if is_service && let Some(crash) = crash_of(&recording) {
-            let folder = self.out.as_deref().map(|path| last_part(path).display().to_string());
-            let name = folder.unwrap_or_else(|| recording.id().to_string());
-            bail!("the guest crashed, {crash}. Its run is saved: see `contrail info {name}`");
-        }
-        Ok(())
+        let folder = self.out.as_deref().map(|path| last_part(path).display().to_string());
+        Ok(folder.unwrap_or_else(|| recording.id().to_string()))
     }
 
     async fn record_through_spool(
@@ -157,16 +151,6 @@ impl Destination {
         let outcome = run.record_all(first, &mut *traffic, &mut spools);
         // The service's next process needs the port, and the upload may take hours yet.
         drop(traffic);
-        let has_ended_badly =
-            |run: &Recording| run.facts().end == Ending::Fault || crash_of(run).is_some();
-        if is_service && outcome.as_ref().is_ok_and(has_ended_badly) {
-            // A service that has crashed is started again only once this process has gone.
-            signals.exit_soon.cancel();
-        }
-        // The upload may never end, and an ID says nothing of how its run did.
-        if let Some(recording) = outcome.as_ref().ok().filter(|_| is_service) {
-            mention_bad_end(recording);
-        }
         let mut sent = Ok(());
         let finish = async |spooling: anyhow::Result<Spooling>| spooling?.finish(signals).await;
         for outcome in join_all(spools.finish().await.into_iter().map(finish)).await {
@@ -353,28 +337,6 @@ impl Run<'_> {
 
 fn take(folder: &OpenFolder) -> Option<(RecordingFolder, Pulse)> {
     folder.lock().expect("no holder panics").take()
-}
-
-/// How the guest crashed, if it did. One that had to be stopped also ends in a fault, but has not crashed.
-fn crash_of(recording: &Recording) -> Option<String> {
-    /// As a shell does, the kit reports a fatal signal as this plus its number.
-    const SIGNAL_BASE: i64 = 128;
-    if let End::Exit { code } = recording.end() {
-        let signal = i64::from(code) - SIGNAL_BASE;
-        let is_crash =
-            (1..=64).contains(&signal) && signal != i64::from(signal_hook::consts::SIGTERM);
-        return is_crash.then(|| format!("with the signal {signal}"));
-    }
-    let fault = contrail_views::fault_of(recording).filter(|fault| *fault != Fault::Stopped)?;
-    Some(format!("with a fault: {fault}"))
-}
-
-fn mention_bad_end(recording: &Recording) {
-    if let Some(crash) = crash_of(recording) {
-        say_later(format!("THE GUEST CRASHED, {crash}."));
-    } else if let End::Exit { code: code @ 1.. } = recording.end() {
-        say_later(format!("warning: the guest exited with code {code}"));
-    }
 }
 
 /// The folder of the recording in which a service's run ended.

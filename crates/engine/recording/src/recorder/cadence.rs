@@ -142,6 +142,10 @@ impl Schedule {
         self.rang || at >= self.latest()
     }
 
+    pub(super) fn put_off(&mut self, until: InstructionCount) {
+        (self.earliest, self.latest, self.rang) = (until.0, until.0, false);
+    }
+
     /// The checkpoint at `at` has been taken, and makes `count` in all.
     pub(super) fn taken(&mut self, at: InstructionCount, count: usize) {
         if count > self.most_checkpoints

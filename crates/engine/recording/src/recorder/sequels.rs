@@ -71,12 +71,15 @@ impl Recorder<'_> {
             self.world.watches_clock = sequels.is_some();
             let stop = match self.run(progress) {
                 Ok(End::Fault(Fault::CutShort)) => None,
-                Ok(end) => break self.finish(end),
+                Ok(end) => {
+                    self.world.calls.traffic.note_end(end);
+                    break self.finish(end);
+                }
                 Err(Error::Cancelled) => break Err(Error::Cancelled),
                 Err(flaw @ Error::Traffic(_)) => break self.finish_early(flaw),
                 Err(reason) => Some(reason),
             };
-            let saved = self.save_last();
+            let saved = self.holding_up(Recorder::save_last);
             first_stop = first_stop.and(stop.clone().map_or(saved, Err));
             let writer = self.world.uploader.writer().clone();
             let closing = self.close_recording()?;
@@ -84,8 +87,9 @@ impl Recorder<'_> {
                 closing.is_finished() && sequels.as_mut().is_some_and(|sequels| sequels.has_room())
             };
             if let Some(reason) = stop
-                && !self.run_unrecorded_until(&mut can_begin)
+                && let Some(end) = self.run_unrecorded_until(&mut can_begin)
             {
+                self.world.calls.traffic.note_end(end);
                 // The service's port must not wait for the disk.
                 _ = self.world.calls.traffic.finish();
                 closings.push(closing);
@@ -99,7 +103,7 @@ impl Recorder<'_> {
             let (store, saving) = sequels.as_mut().expect("only they bring reviews").begin();
             // The clock may have gone back while nothing was recorded.
             self.world.calls.traffic.set_clock_back();
-            self.begin_sequel(store, saving)?;
+            self.holding_up(|recorder| recorder.begin_sequel(store, saving))?;
         };
         let closed = closings.into_iter().map(|it| it.join().expect("it does not panic"));
         closed.fold(first_stop, Result::and).and(last)
@@ -128,8 +132,8 @@ impl Recorder<'_> {
         ))
     }
 
-    /// False if the guest ends first.
-    fn run_unrecorded_until(&mut self, can_begin: &mut dyn FnMut() -> bool) -> bool {
+    /// Gives the guest's end, if that comes first.
+    fn run_unrecorded_until(&mut self, can_begin: &mut dyn FnMut() -> bool) -> Option<End> {
         (self.world.next_checkpoint, self.world.next_interim_save) = (None, None);
         self.world.watches_clock = false;
         self.world.patience = Some(Timer { after: InstructionCount(0), limit: Duration::MAX });
@@ -141,7 +145,8 @@ impl Recorder<'_> {
             let is_review_due = match self.machine.run(until, &mut self.world, &mut observer) {
                 Ok(None) => self.world.overdue(&self.machine.cpu, Instant::now()).is_some(),
                 Err(Interruption::Due(_)) => true,
-                Ok(Some(_)) | Err(_) => return false,
+                Ok(Some(end)) => return Some(end),
+                Err(_) => return Some(End::Fault(Fault::Stopped)),
             };
             let now = self.machine.cpu.instructions;
             self.maps.follow(now, &mut self.world.uploader);
@@ -149,13 +154,13 @@ impl Recorder<'_> {
             if now.0 >= slice_end {
                 slice_end = now.0 + SLICE_INSTRUCTIONS;
                 if self.world.calls.traffic.has_lost_patience() {
-                    return false;
+                    return Some(End::Fault(Fault::Stopped));
                 }
             }
             if is_review_due {
                 self.set_review_timer();
                 if can_begin() {
-                    return true;
+                    return None;
                 }
             }
         }
