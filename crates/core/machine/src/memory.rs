@@ -182,11 +182,6 @@ impl Memory {
         &self.used
     }
 
-    /// Those that [`Memory::take_changed_pages`] would give, in any order.
-    pub fn changed_pages(&self) -> &[Page] {
-        &self.changed
-    }
-
     /// The pages written since the last call, or since the program was loaded, in ascending order.
     pub fn take_changed_pages(&mut self) -> Vec<Page> {
         let mut changed = std::mem::take(&mut self.changed);

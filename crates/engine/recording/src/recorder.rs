@@ -369,7 +369,7 @@ impl<'a> Recorder<'a> {
         let mut slice_end = InstructionCount(self.start.instructions.0 + SLICE_INSTRUCTIONS);
         self.set_checkpoint_timer();
         self.set_length_timers();
-        self.set_interim_timer(Duration::ZERO);
+        self.set_interim_timer();
         let limit = self.world.calls.traffic.limit();
         loop {
             let now = self.machine.cpu.instructions;
@@ -570,7 +570,7 @@ impl<'a> Recorder<'a> {
         let draft = self.draft(End::Fault(Fault::CutShort), open_chunks, kind);
         self.world.uploader.stamp = lasting;
         self.committer.submit(draft);
-        self.set_interim_timer(began.elapsed());
+        self.set_interim_timer();
         if kind != PartKind::Interim {
             (self.saved, self.saved_at) = (instructions, began);
             self.set_length_timers();
@@ -585,7 +585,7 @@ impl<'a> Recorder<'a> {
             return self.save(OpenChunks::Copy, PartKind::Interim);
         }
         if let Some(timer) = &mut self.world.next_interim_save {
-            timer.limit = Instant::now() + interim_span(0, Duration::ZERO);
+            timer.limit = Instant::now() + interim_span(0);
         }
     }
 
@@ -606,9 +606,8 @@ impl<'a> Recorder<'a> {
         }
     }
 
-    /// The save that has just been drafted held the guest up for `pause`.
-    fn set_interim_timer(&mut self, pause: Duration) {
-        let limit = Instant::now() + interim_span(self.world.uploader.listed_bytes(), pause);
+    fn set_interim_timer(&mut self) {
+        let limit = Instant::now() + interim_span(self.world.uploader.listed_bytes());
         let timer = Timer { after: self.machine.cpu.instructions, limit };
         self.world.next_interim_save = self.has_interim_saves.then_some(timer);
     }
@@ -619,7 +618,7 @@ impl<'a> Recorder<'a> {
         let inputs = inputs.draft(open_chunks, uploader);
         let outputs = sent.draft(open_chunks, uploader);
         let (checkpoints, states, final_state) =
-            self.checkpoints.draft(&self.machine, open_chunks, uploader);
+            self.checkpoints.draft(&mut self.machine, open_chunks, uploader);
         let (reply, output_sha256) = mpsc::channel();
         let report = HashWork::Report(sent.pending_bytes().to_vec(), reply);
         self.output_hasher.send(report).expect("the hasher outlives its senders");

@@ -55,15 +55,6 @@ impl StateHasher {
         StateHash(XxHash3_128::oneshot(&state).to_le_bytes())
     }
 
-    /// Like [`catch_up`](Self::catch_up), but the pages still count as changed afterwards.
-    pub(crate) fn preview(&self, machine: &Machine) -> StateHash {
-        let mut hasher = self.clone();
-        for &page in machine.memory.changed_pages() {
-            hasher.update(page, &machine.memory);
-        }
-        hasher.hash(&machine.cpu)
-    }
-
     pub(crate) fn catch_up(&mut self, machine: &mut Machine) -> StateHash {
         for page in machine.memory.take_changed_pages() {
             self.update(page, &machine.memory);

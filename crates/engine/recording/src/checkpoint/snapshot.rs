@@ -79,6 +79,13 @@ impl Snapshot {
         (size <= allowance).then(|| parts.into_iter().flat_map(|part| part.delta).collect())
     }
 
+    /// Brings only `hasher` up to date with the `changed` pages, which ascend.
+    pub(super) fn hash(&self, memory: &Memory, changed: &[Page], hasher: &mut StateHasher) {
+        let hash = |&page: &Page| (page, PageHash::of(page, memory));
+        let parts = on_threads(self.shares(changed), |pages| Vec::from_iter(pages.iter().map(hash)));
+        parts.into_iter().flatten().for_each(|(page, hash)| hasher.set(page, hash));
+    }
+
     /// What a key holds of `pages`, which ascend, by region.
     pub(super) fn whole(&self, memory: &Memory, pages: &[Page]) -> Vec<Columns> {
         let parts = on_threads(self.shares(pages), |pages| {

@@ -1,6 +1,6 @@
 //! Taking checkpoints, on the guest's thread: it compares and copies, and others compress.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use contrail_machine::{InstructionCount, Machine, Memory, PAGE_SIZE, Page, Program};
 
@@ -30,6 +30,11 @@ pub(crate) struct CheckpointWriter {
     checkpoints: Vec<Checkpoint>,
     previous: Snapshot,
     hasher: StateHasher,
+    /// Set if a save has followed the last checkpoint. So each save hashes only what has changed
+    /// since the one before.
+    saved_hasher: Option<StateHasher>,
+    /// The pages that those saves have found changed, in ascending order.
+    saved_pages: Vec<Page>,
     /// How many more bytes of deltas may follow the last key.
     chain_allowance: u64,
     /// Where the stream ended before the last checkpoint, if a tail may yet end at that checkpoint.
@@ -49,6 +54,8 @@ impl CheckpointWriter {
             stream: StreamWriter::with_level(Level::Tight),
             checkpoints: Vec::new(),
             hasher: StateHasher::new(&previous),
+            saved_hasher: None,
+            saved_pages: Vec::new(),
             previous: Snapshot::of(&previous),
             chain_allowance: chain_allowance(0),
             before_last: None,
@@ -86,7 +93,8 @@ impl CheckpointWriter {
         uploader: &mut Uploader,
     ) -> Option<Start> {
         self.before_last = may_end_a_tail.then(|| self.stream.mark());
-        let changed = machine.memory.take_changed_pages();
+        let changed = union(mem::take(&mut self.saved_pages), machine.memory.take_changed_pages());
+        self.saved_hasher = None;
         let registers = encode_registers(machine);
         let allowance = (self.chain_allowance as usize).checked_sub(registers.len());
         let (memory, hasher) = (&machine.memory, &mut self.hasher);
@@ -136,7 +144,7 @@ impl CheckpointWriter {
     /// The checkpoints so far, their stream, and the hash of the machine's state.
     pub(crate) fn draft(
         &mut self,
-        machine: &Machine,
+        machine: &mut Machine,
         open_chunks: OpenChunks,
         uploader: &mut Uploader,
     ) -> (Vec<Checkpoint>, Vec<Ticket>, StateHash) {
@@ -148,7 +156,11 @@ impl CheckpointWriter {
         } else {
             self.stream.draft(open_chunks, uploader)
         };
-        (self.checkpoints.clone(), stream, self.hasher.preview(machine))
+        let changed = machine.memory.take_changed_pages();
+        let hasher = self.saved_hasher.get_or_insert_with(|| self.hasher.clone());
+        self.previous.hash(&machine.memory, &changed, hasher);
+        self.saved_pages = union(mem::take(&mut self.saved_pages), changed);
+        (self.checkpoints.clone(), stream, hasher.hash(&machine.cpu))
     }
 }
 
@@ -181,6 +193,15 @@ impl CheckpointEncoder {
             });
         }
     }
+}
+
+/// All three ascend.
+fn union(mut pages: Vec<Page>, more: Vec<Page>) -> Vec<Page> {
+    pages.extend(more);
+    // This sort finds the two runs, and merges them.
+    pages.sort();
+    pages.dedup();
+    pages
 }
 
 /// With their length before them.

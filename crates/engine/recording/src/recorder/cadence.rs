@@ -32,13 +32,12 @@ pub(super) const MAX_UNSAVED_BYTES: u64 = 256 << 20;
 const MIN_INTERIM_SPAN: Duration = Duration::from_secs(1);
 /// Each interim save writes a whole manifest, and those may take this much of the disk's work.
 const INTERIM_MANIFEST_BYTES_PER_SECOND: u64 = 2 << 20;
-/// Between two interim saves, the guest runs this many times as long as one holds it up.
-const RUNNING_TIME_PER_PAUSE: u32 = 20;
 
-/// How long after a save the next interim save is due, if that one held the guest up for `pause`.
-pub(super) fn interim_span(manifest_bytes: u64, pause: Duration) -> Duration {
+/// How long after a save the next interim save is due. How long a save took must not count, since a
+/// kill is likeliest on a machine that is in trouble.
+pub(super) fn interim_span(manifest_bytes: u64) -> Duration {
     let for_the_disk = Duration::from_secs(manifest_bytes / INTERIM_MANIFEST_BYTES_PER_SECOND);
-    for_the_disk.max(pause * RUNNING_TIME_PER_PAUSE).clamp(MIN_INTERIM_SPAN, DEFAULT_SPAN)
+    for_the_disk.clamp(MIN_INTERIM_SPAN, DEFAULT_SPAN)
 }
 
 /// Whether a continuous recorder saves the run at the checkpoint that makes `count` in all.
