@@ -101,6 +101,12 @@ pub(crate) enum Notice {
     Ready(usize),
     /// The answer to a change of a file: a count of bytes, or Linux's number of an error.
     Changed(Result<usize, i32>),
+    /// The same for a write to standard output or error. If that `is_full`, [`Notice::Room`] follows.
+    Printed {
+        outcome: Result<usize, i32>,
+        is_full: bool,
+    },
+    Room(Channel),
     Timer,
     Alarm,
     /// The wall clock is now this many nanoseconds ahead of the guest's readings.
@@ -201,6 +207,11 @@ impl fmt::Display for Notice {
             Notice::Ready(count) => write!(formatter, "ready {count}"),
             Notice::Changed(Ok(count)) => write!(formatter, "done {count}"),
             Notice::Changed(Err(number)) => write!(formatter, "error {number}"),
+            Notice::Printed { outcome, is_full } => {
+                let state = if *is_full { " full" } else { "" };
+                write!(formatter, "{}{state}", Notice::Changed(*outcome))
+            }
+            Notice::Room(channel) => write!(formatter, "room {channel}"),
             Notice::Timer => write!(formatter, "timer"),
             Notice::Alarm => write!(formatter, "alarm"),
             Notice::Clock(lead) => write!(formatter, "clock {lead}"),

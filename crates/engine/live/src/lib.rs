@@ -81,10 +81,18 @@ pub struct Bridge {
     phase: Phase,
     end_listener: Option<EndListener>,
     /// A guest that gets no [`Notice::Stop`] takes the end of its traffic for a clean end of every
-    /// input. This is set if that may have cut a message. What it makes of that must reach nobody.
+    /// input. This is set if that may have cut a message, or if the stop has dropped what the guest
+    /// took for printed. What it makes of that must reach nobody.
     is_misled: bool,
-    /// The write to a file whose bytes are the guest's next output.
-    next_write: Option<io::Result<Change>>,
+    /// The write whose bytes are the guest's next output.
+    next_write: Option<Write>,
+}
+
+/// One whose outcome the guest waits for.
+#[derive(Debug)]
+enum Write {
+    ToFile(io::Result<Change>),
+    ToStandardOutput,
 }
 
 /// How much the guest has been told of the stop.
@@ -127,7 +135,7 @@ impl Bridge {
     ) -> io::Result<Bridge> {
         let network = Network::new(listeners, warn)?;
         let read_input = || StandardInput::start(network.waker()?);
-        let standard_output = surroundings.stdio.then(StandardOutput::take).transpose()?;
+        let standard_output = surroundings.stdio.then(|| StandardOutput::take(&network)).transpose()?;
         Ok(Bridge {
             standard_input: surroundings.stdio.then(read_input).transpose()?,
             standard_output: standard_output.unwrap_or_default(),
@@ -198,6 +206,7 @@ impl Bridge {
                 break;
             }
             self.standard_input.take_if(|input| input.collect(&mut self.inbox));
+            self.standard_output.announce_room(&mut self.inbox);
             if self.inbox.is_empty() && !self.can_bring_more() {
                 if self.phase == Phase::Stopping {
                     self.phase = Phase::Stopped;
@@ -252,7 +261,7 @@ impl Bridge {
             }
             (Phase::Serving, version) => {
                 let may_cut = self.standard_input.is_some() || self.network.may_be_receiving();
-                self.is_misled = version > Version::None && may_cut;
+                self.is_misled |= version > Version::None && may_cut;
                 self.phase = Phase::Stopped;
             }
             _ if is_over => self.phase = Phase::Stopped,
@@ -283,7 +292,7 @@ impl Bridge {
         self.standard_output.flush(patience, &mut self.inbox);
         self.network.flush();
         if self.peers_are_out_of_time() && self.standard_output.has_unsent() {
-            self.standard_output.give_up(&mut self.inbox);
+            self.is_misled |= self.standard_output.give_up(&mut self.inbox);
             self.warn_once(
                 "nobody read what the guest printed last, so it is only recorded".into(),
             );
@@ -327,6 +336,7 @@ impl Bridge {
         self.standard_input.is_some()
             || self.deadline.is_some()
             || self.alarm.is_some()
+            || self.standard_output.owes_notice()
             || self.network.can_bring_more()
     }
 
@@ -449,13 +459,20 @@ impl Traffic for Bridge {
 
     fn send(&mut self, channel: Channel, bytes: &[u8]) {
         self.await_room(channel, None);
-        if let Some(write) = self.next_write.take() {
-            return self.change_file(write, bytes);
+        match self.next_write.take() {
+            Some(Write::ToFile(change)) => return self.change_file(change, bytes),
+            Some(Write::ToStandardOutput) => {
+                return self.standard_output.try_to_send(channel, bytes, &mut self.inbox);
+            }
+            None => {}
         }
         match channel {
+            CONTROL_CHANNEL if bytes.starts_with(b"change print ") => {
+                self.next_write = Some(Write::ToStandardOutput);
+            }
             CONTROL_CHANNEL if let Some(change) = bytes.strip_prefix(b"change ") => {
                 match change.starts_with(b"write ") {
-                    true => self.next_write = Some(Change::parse(change)),
+                    true => self.next_write = Some(Write::ToFile(Change::parse(change))),
                     false => self.change_file(Change::parse(change), &[]),
                 }
             }

@@ -6,6 +6,7 @@ use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
     net::SocketAddr,
+    os::fd::{AsRawFd, BorrowedFd},
     time::{Duration, Instant},
 };
 
@@ -14,6 +15,7 @@ use contrail_recording::ARGUMENTS_CHANNEL;
 use mio::{
     Events, Interest, Poll, Token, Waker,
     net::{TcpListener, TcpStream},
+    unix::SourceFd,
 };
 use rustc_hash::FxHashMap;
 use rustix::{
@@ -112,6 +114,12 @@ impl Network {
     /// Lets another thread end a wait in [`collect`](Self::collect).
     pub(crate) fn waker(&self) -> io::Result<Waker> {
         Waker::new(self.poll.registry(), WAKER)
+    }
+
+    /// Such a wait also ends when `file` gets room. One that cannot be watched is never full.
+    pub(crate) fn watch_for_room(&self, file: BorrowedFd<'_>) {
+        let source = &mut SourceFd(&file.as_raw_fd());
+        _ = self.poll.registry().register(source, WAKER, Interest::WRITABLE);
     }
 
     pub(crate) fn is_listening(&self) -> bool {

@@ -61,7 +61,8 @@ impl Surroundings {
                 Some(format!("host {} {}", address.ip(), host_name.as_ref()?))
             });
         let mut message = format!("setup\nwindow {SEND_WINDOW}\n");
-        for line in hosts.chain(self.files.notices()) {
+        let stdio = self.stdio.then(|| "stdio".to_owned());
+        for line in stdio.into_iter().chain(hosts).chain(self.files.notices()) {
             if message.len() + line.len() >= LONGEST_MESSAGE {
                 inbox.push(CONTROL_CHANNEL, std::mem::take(&mut message).as_bytes());
             }

@@ -23,6 +23,8 @@ static void for_each_channel(void (*visit)(struct stream *)) {
  * with the recorder, though their write had succeeded. */
 static size_t room_of(const struct stream *stream) {
     if (stream->peer) return buffer_length(&stream->peer->unread) < PIPE_BYTES ? PIPE_BYTES : 0;
+    /* A pipe that is not full takes so much whole. */
+    if (!stream->family && traffic_confirms_prints()) return stream->is_full ? 0 : PIPE_BUF;
     if (!stream->family || !send_window) return SIZE_MAX;
     size_t window = stream->window ?: 2 * send_window;
     return stream->unacknowledged < window ? MIN(window - stream->unacknowledged, send_window) : 0;
@@ -71,6 +73,13 @@ static bool is_due_for_a_look(struct stream *stream) {
            ++stream->unchecked_writes > MOST_UNCHECKED_WRITES;
 }
 
+/* The recorder tries the write at once, and says how it went. */
+static long print(struct stream *stream, const void *bytes, size_t length) {
+    traffic_request("change print %u\n", stream->channel);
+    contrail_send(bytes, length, stream->channel);
+    return traffic_take_print_result(&stream->is_full);
+}
+
 static long write_stream(struct file *file, const void *bytes, size_t length, UNUSED int flags) {
     struct stream *stream = (struct stream *)file;
     if (stream->type == SOCK_DGRAM) return unsupported("UDP", ENETUNREACH);
@@ -83,11 +92,12 @@ static long write_stream(struct file *file, const void *bytes, size_t length, UN
     if (length > room) length = __kit_untainted(room);
     if (stream->peer) {
         stream_deliver(stream->peer, bytes, length);
-    } else {
-        unread_tell();
-        contrail_send(bytes, length, stream->channel);
-        stream->unacknowledged += length;
+        return length;
     }
+    unread_tell();
+    if (!stream->family && traffic_confirms_prints()) return print(stream, bytes, length);
+    contrail_send(bytes, length, stream->channel);
+    stream->unacknowledged += length;
     return length;
 }
 

@@ -37,6 +37,8 @@ struct stream {
     /* How many of those the host's socket is sure to take, or 0 if the recorder has not said. */
     size_t window;
     bool input_has_ended, output_has_ended, is_paused;
+    /* It is the recorder's standard output or error, and a write to that would block. */
+    bool is_full;
     /* What the recorder was last told of `unread`, and whether that may be out of date. */
     bool is_said_to_have_unread, has_news_of_unread;
     struct stream *next_with_news;

@@ -21,7 +21,7 @@ static char message[MESSAGE_BYTES + 1];
 /* The first message, if it was not the start of a setup. It waits in `message`. */
 static struct contrail_message held;
 static bool is_holding;
-static bool had_setup, is_in_setup, is_read_by_program;
+static bool had_setup, has_stdio, is_in_setup, is_read_by_program;
 /* This many of the next messages had all come at once. */
 static uint32_t ready_messages;
 static int64_t alarm_time = NEVER;
@@ -57,14 +57,24 @@ static uint32_t next_untainted(char **rest) {
     return __kit_untainted(next_number(rest));
 }
 
-long traffic_take_result(void) {
+long traffic_take_print_result(bool *is_full) {
     char notice[32] = {0}, *rest = notice;
     machine_recv(notice, sizeof notice - 1);
     notice[strcspn(notice, "\n")] = '\0';
     clock_invalidate();
     bool is_done = strcmp(next_word(&rest), "done") == 0;
     long number = next_untainted(&rest);
+    *is_full = strcmp(next_word(&rest), "full") == 0;
     return is_done ? number : number > 0 ? -number : -EIO;
+}
+
+long traffic_take_result(void) {
+    return traffic_take_print_result(&(bool){false});
+}
+
+/* Otherwise a thread could not wait for room, and so the recorder holds the whole guest up. */
+bool traffic_confirms_prints(void) {
+    return has_stdio && !traffic_has_ended && !is_read_by_program;
 }
 
 static struct endpoint next_endpoint(char **rest) {
@@ -76,6 +86,8 @@ static void obey_setup(const char *verb, char *rest) {
     if (strcmp(verb, "window") == 0) {
         send_window = next_untainted(&rest);
         traffic_is_live = true;
+    } else if (strcmp(verb, "stdio") == 0) {
+        has_stdio = true;
     } else if (strcmp(verb, "host") == 0) {
         boot_add_host(rest);
     } else if (strcmp(verb, "folder") == 0) {
@@ -118,6 +130,9 @@ static void obey_for_channel(const char *verb, uint32_t channel, char *rest) {
         else stream_fail(stream, strcmp(next_word(&rest), "timeout") ? ECONNRESET : ETIMEDOUT);
     } else if (stream && strcmp(verb, "broken") == 0) {
         stream_break(stream, ECONNRESET);
+    } else if (stream && strcmp(verb, "room") == 0) {
+        stream->is_full = false;
+        file_changed(&stream->file);
     } else if (stream && strcmp(verb, "sent") == 0) {
         stream->unacknowledged -= next_untainted(&rest);
         stream->window = next_untainted(&rest);

@@ -22,6 +22,10 @@ void traffic_start(void);
 __attribute__((format(printf, 1, 2))) void traffic_request(const char *format, ...);
 /* Gives the count or the error of the `change` just requested, whose notice passes all others. */
 long traffic_take_result(void);
+/* Whether a write to standard output or error is such a change. */
+bool traffic_confirms_prints(void);
+/* The result of one, and whether the next would block. */
+long traffic_take_print_result(bool *is_full);
 /* Takes in one message, or waits until a timer expires. */
 void traffic_wait(void);
 /* Takes in what has come, without waiting. */
