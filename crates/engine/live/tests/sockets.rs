@@ -198,6 +198,38 @@ fn a_guest_that_is_told_of_the_stop_still_gets_its_alarms_for_four_seconds() {
     assert!(next == Some(b"alarm\n") || began.elapsed() >= Duration::from_secs(4));
 }
 
+/// Whether a guest that has been told of the stop gets an alarm after `meanwhile`.
+fn gets_an_alarm_after(meanwhile: impl FnOnce(&mut Bridge)) -> bool {
+    let stop = CancellationToken::new();
+    let (mut bridge, _client) = greeted("start 4", stop.clone());
+    stop.cancel();
+    bytes_before(&mut bridge, "stop");
+    meanwhile(&mut bridge);
+    bridge.send(CONTROL_CHANNEL, b"alarm 0\n");
+    bridge.receive(&Cpu::default(), 99).unwrap().is_some()
+}
+
+#[test]
+fn a_guest_that_computes_after_the_stop_keeps_its_traffic_for_four_seconds() {
+    let began = Instant::now();
+    let compute = |_: &mut Bridge| while began.elapsed() < Duration::from_secs(2) {};
+    assert!(gets_an_alarm_after(compute) || began.elapsed() >= Duration::from_secs(4));
+}
+
+#[test]
+fn the_recorders_own_work_does_not_use_up_the_guests_time_to_exit() {
+    let (began, mut held_up) = (Instant::now(), Duration::ZERO);
+    let has_time = gets_an_alarm_after(|bridge| {
+        bridge.set_held_up(true);
+        let since = Instant::now();
+        while held_up < Duration::from_millis(4100) {
+            held_up = since.elapsed();
+        }
+        bridge.set_held_up(false);
+    });
+    assert!(has_time || began.elapsed() - held_up >= Duration::from_secs(4));
+}
+
 #[test]
 fn tls_announces_an_end_that_the_guest_chose_and_none_that_a_stop_may_have_caused() {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();

@@ -3,6 +3,8 @@
 mod calls;
 mod ends;
 mod slow_peers;
+mod standard_output;
+mod stops;
 mod time;
 
 use std::{

@@ -68,9 +68,13 @@ impl Recorder {
     }
 
     /// Presses Ctrl-C.
-    pub(crate) fn stop(mut self) {
+    pub(crate) fn stop(self) {
+        self.stop_with_status(0);
+    }
+
+    fn stop_with_status(mut self, status: i32) {
         kill_process(Pid::from_child(&self.process), Signal::INT).unwrap();
-        assert!(self.process.wait().unwrap().success(), "{:?}", self.messages.next());
+        assert_eq!(self.process.wait().unwrap().code(), Some(status), "{:?}", self.messages.next());
     }
 }
 
@@ -155,7 +159,9 @@ fn a_guest_that_will_not_exit_is_stopped_and_still_leaves_a_recording() {
         }";
     folder.write("stubborn.c", source);
     folder.ok(&format!("{}/build -o guest.elf stubborn.c", kit.display()));
-    assert_eq!(talk(&folder, "chat", &["hello"]), ["hello"]);
+    let recorder = Recorder::start(&folder, "chat");
+    assert_eq!(recorder.connect().ask("hello"), "hello");
+    recorder.stop_with_status(1);
     assert!(folder.ok("contrail info chat").contains("it was stopped"));
     folder.ok("contrail replay chat");
     assert!(folder.ok("contrail explain chat --input 0 --output 0").contains("in 2 steps"));

@@ -367,7 +367,7 @@ fn the_recorder_of_a_crashed_service_saves_its_run_and_fails() {
     let folder = Folder::new();
     folder.write("crash.elf", contrail_testkit::glutton_elf(1));
     let record = "contrail record crash.elf --listen 127.0.0.1:0 --out rec";
-    folder.fails(record, 1, &["the guest crashed", "`contrail info rec`"]);
+    folder.fails(record, 1, &["THE GUEST CRASHED", "the guest crashed", "`contrail info rec`"]);
     assert_eq!(folder.json("contrail info rec --json")["end"], "fault");
 }
 

@@ -9,7 +9,7 @@ use object_store::memory::InMemory;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::{
-    CheckpointEncoder, Encoding, Flaw,
+    CheckpointEncoder, CheckpointWriter, Encoding, Flaw,
     reader::PageSink,
     snapshot::Snapshot,
     words::{Columns, read_segment, segments, write_segment},
@@ -140,4 +140,30 @@ fn no_damage_to_a_segment_makes_its_reader_panic() {
         refused += u32::from(apply(&stored, round % 4 < 2, &mut restored.memory, vectors).is_err());
     }
     assert!(refused > 400, "only {refused} were refused");
+}
+
+#[test]
+fn saves_between_checkpoints_have_the_right_hash_and_change_no_checkpoint() {
+    let storage = Storage::new(Arc::new(InMemory::new()));
+    let uploader = &mut Uploader::new(&storage, None, Slack::NONE);
+    let [with_saves, without] = [true, false].map(|has_saves| {
+        let (mut machine, random) = (machine(), &mut StdRng::seed_from_u64(1));
+        let mut writer = CheckpointWriter::new(machine.program().clone()).unwrap();
+        for turn in 1..=9 {
+            machine.cpu.instructions.0 += 1;
+            scribble(&mut machine.memory, 20, random);
+            // This page differs at each save, and is the same again at each checkpoint.
+            machine.memory.write(Address(2 * HEAP), 1).unwrap()[0] = turn % 3;
+            if turn % 3 == 0 {
+                writer.write(&mut machine, true, uploader);
+            } else if has_saves {
+                let (.., hash) = writer.draft(&mut machine, OpenChunks::Copy, uploader);
+                assert_eq!(hash, StateHasher::new(&machine.memory).hash(&machine.cpu));
+            }
+        }
+        let (checkpoints, stream, hash) = writer.draft(&mut machine, OpenChunks::End, uploader);
+        let chunks = Vec::from_iter(stream.iter().map(|ticket| ticket.wait().unwrap().chunk));
+        (Vec::from_iter(checkpoints.iter().map(|checkpoint| checkpoint.state)), chunks, hash)
+    });
+    assert_eq!(with_saves, without);
 }

@@ -533,3 +533,84 @@ fn a_clock_that_goes_back_divides_a_run_between_two_recordings_with_no_gap() {
     let times = [first, second].map(|it| it.manifest().times().unwrap());
     assert_eq!(times, [(Time(9), Time(9)), (Time(1), Time(1))]);
 }
+
+/// A live guest's last seconds.
+struct Stopping(Busy);
+
+impl Traffic for Stopping {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        self.0.receive(cpu, capacity)
+    }
+
+    fn send(&mut self, channel: Channel, bytes: &[u8]) {
+        self.0.send(channel, bytes);
+    }
+
+    fn real_time(&mut self) -> Option<Time> {
+        Some(Time(1))
+    }
+
+    fn is_stopping(&mut self) -> bool {
+        self.0.replies > 0
+    }
+}
+
+#[test]
+fn no_checkpoint_is_taken_during_a_stop() {
+    for options in [Options::checkpoint_every(99), Cadence::time(Duration::from_nanos(1)).into()] {
+        let traffic = &mut Stopping(Busy { messages: Messages::new(vec![ping(); 99]), replies: 0 });
+        let (store, go_on) = (Arc::new(InMemory::new()), &mut |_| ControlFlow::Continue(()));
+        let run =
+            record_continuously(store, &echo_elf(8), traffic, &options, go_on, Box::new(|_| {}))
+                .unwrap();
+        run.verify(NonZero::<usize>::MIN, &|_| ()).unwrap();
+        for moment in run.checkpoints() {
+            let cpu = run.replay_from(moment, Memory::new().unwrap()).unwrap().into_machine().cpu;
+            assert_eq!(cpu.next_output.0, 0);
+        }
+    }
+}
+
+/// Live traffic that is silent until its first save, and whose recorder is held up within each save.
+struct Delaying {
+    messages: Messages<'static>,
+    saves: AtomicUsize,
+    /// The least that the recorder has been willing to wait since.
+    shortest_wait: Duration,
+}
+
+impl Traffic for Delaying {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        self.messages.receive(cpu, capacity)
+    }
+
+    fn wait_until(&mut self, deadline: Instant) -> bool {
+        let wait = deadline.saturating_duration_since(Instant::now());
+        if self.saves.load(Ordering::Relaxed) == 0 {
+            std::thread::sleep(wait);
+            return false;
+        }
+        self.shortest_wait = self.shortest_wait.min(wait);
+        true
+    }
+
+    fn real_time(&mut self) -> Option<Time> {
+        Some(Time(1))
+    }
+
+    fn clock_lead(&self) -> u64 {
+        self.saves.fetch_add(1, Ordering::Relaxed);
+        std::thread::sleep(Duration::from_millis(300));
+        0
+    }
+}
+
+#[test]
+fn a_delay_within_a_save_does_not_put_the_next_one_off() {
+    let messages = Messages::new(vec![ping(); 9]);
+    let traffic = &mut Delaying { messages, saves: 0.into(), shortest_wait: Duration::MAX };
+    let (store, go_on) = (Arc::new(InMemory::new()), &mut |_| ControlFlow::Continue(()));
+    let saving = Saving { has_interim_saves: true, ..Saving::continuous(Box::new(|_| {})) };
+    record_and_save(store, &echo_elf(8), traffic, &Options::default(), go_on, saving).unwrap();
+    assert!(traffic.shortest_wait <= Duration::from_secs(1), "{:?}", traffic.shortest_wait);
+}

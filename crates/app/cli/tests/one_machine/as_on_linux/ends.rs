@@ -145,7 +145,7 @@ fn a_handler_of_sigterm_can_still_send_and_then_the_program_is_killed() {
     let mut service = program.recorded();
     let (mut backend, _client) = (service.dialled(), service.client(b"half"));
     service.hear(1);
-    assert_eq!(service.stop(), Some(0));
+    assert_eq!(service.stop(), Some(1));
     service.hear(usize::MAX);
     assert_eq!(backend.read(&mut [0; 99]).unwrap(), "bye".len());
     service.read_to_end(&backend);

@@ -288,7 +288,7 @@ fn a_recorder_saves_and_stops_while_nobody_reads_what_its_guest_prints_for_ever(
     let mut service = program.recorded();
     service.await_message("Saved the");
     assert_eq!(service.stop(), Some(0));
-    assert!(program.folder.ok("contrail info rec").contains("it was stopped"));
+    assert_eq!(program.folder.json("contrail info rec --json")["end"], "exit");
     program.folder.ok("contrail replay rec");
 }
 
