@@ -123,8 +123,11 @@ static long await_connection(struct stream *listener) {
 SYSCALL(accept4, int fd, struct sockaddr *address, socklen_t *length, int flags) {
     struct stream *listener;
     TRY(socket_of(fd, &listener));
+    if (descriptors_are_used_up()) return -EMFILE;
     listener->file.references++;
     long result = await_connection(listener);
+    /* Another thread may have taken the last one. The client keeps its place, as on Linux. */
+    if (result == 0 && descriptors_are_used_up()) result = -EMFILE;
     if (result == 0) {
         struct stream *connection = first_unaccepted(listener);
         UNLINK(unaccepted, connection, next);

@@ -39,10 +39,19 @@ struct file *file_of(int fd) {
     return (unsigned)fd < MOST_DESCRIPTORS ? files[fd] : NULL;
 }
 
-static long open_from(int least, struct file *file, int flags) {
+static int free_from(int least) {
     while (file_of(lowest_free)) lowest_free++;
     int fd = MAX(least, lowest_free);
     while (file_of(fd)) fd++;
+    return fd;
+}
+
+bool descriptors_are_used_up(void) {
+    return free_from(0) >= descriptor_limit;
+}
+
+static long open_from(int least, struct file *file, int flags) {
+    int fd = free_from(least);
     if (fd >= descriptor_limit) {
         file_release(file);
         return -EMFILE;

@@ -42,6 +42,7 @@ void file_release(struct file *file);
 void file_changed(struct file *file);
 /* NULL if `fd` is not open. */
 struct file *file_of(int fd);
+bool descriptors_are_used_up(void);
 /* Hands the caller's reference to a new descriptor. `flags` may have O_CLOEXEC. */
 long descriptor_open(struct file *file, int flags);
 long descriptor_close(int fd);

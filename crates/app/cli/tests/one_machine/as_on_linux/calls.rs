@@ -246,6 +246,23 @@ fn the_limit_of_descriptors_holds() {
 }
 
 #[test]
+fn a_client_keeps_its_place_when_accept_finds_no_descriptor() {
+    let source = r#"static void run(void) {
+        setrlimit(RLIMIT_NOFILE, &(struct rlimit){20, 20});
+        while (dup(0) >= 0) continue;
+        await_events(listener, POLLIN);
+        report(next_client());
+        close(19);
+        write(next_client(), "!", 1);
+    }"#;
+    let peers = |service: &mut super::Service| {
+        service.read_to_end(&service.client(b""));
+        service.hear(1);
+    };
+    super::check(source, peers, &["1 bytes, and a clean end", "EMFILE"]);
+}
+
+#[test]
 fn the_size_of_one_block_or_read_is_no_source_of_later_addresses_or_counts() {
     let Program { folder } = Program::build(
         r#"static void *volatile kept;
