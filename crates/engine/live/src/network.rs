@@ -286,19 +286,26 @@ impl Network {
         }
     }
 
-    /// A client of a port on which the guest does not listen yet is left waiting.
+    /// A client of a port on which the guest does not listen yet is left waiting. One of a port that it
+    /// has closed is reset, so that it can go elsewhere.
     fn accept_clients(&mut self, inbox: &mut Inbox) {
         if !std::mem::take(&mut self.may_have_clients) {
             return;
         }
         for index in 0..self.listeners.len() {
+            if inbox.version == Version::Four && self.ports.is_closed(index) {
+                let clients = (0..MOST_ACCEPTS).map(|_| self.listeners[index].socket.accept());
+                let mut resets = clients.map(|it| it.map(|(socket, _)| reset_when_closed(&socket)));
+                self.may_have_clients |= !resets.any(would_block);
+                continue;
+            }
             let guest_port = match inbox.version {
                 Version::Four => self.ports.guest_port(index),
                 Version::None | Version::One => Some(0),
             };
             let is_drained = guest_port.is_some_and(|guest_port| {
                 let mut outcomes = (0..MOST_ACCEPTS).map(|_| self.accept(index, guest_port, inbox));
-                outcomes.any(|one| one.is_err_and(|error| error.kind() == ErrorKind::WouldBlock))
+                outcomes.any(would_block)
             });
             self.may_have_clients |= !is_drained;
         }
@@ -425,6 +432,10 @@ impl Network {
             inbox.notify(Notice::Broken(channel));
         }
     }
+}
+
+fn would_block(outcome: io::Result<()>) -> bool {
+    outcome.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
 }
 
 fn connect_from(local: SocketAddr, peer: SocketAddr) -> io::Result<TcpStream> {

@@ -115,6 +115,12 @@ impl Ports {
         self.routes[listener].guest_port.filter(|&port| self.is_listening(port))
     }
 
+    /// Whether the guest has listened there, and does so no longer.
+    pub(crate) fn is_closed(&self, listener: usize) -> bool {
+        let port = self.routes[listener].guest_port;
+        port.is_some_and(|port| self.known.contains(&port) && !self.is_listening(port))
+    }
+
     pub(crate) fn is_listening(&self, port: u16) -> bool {
         self.listening.contains(&port)
     }

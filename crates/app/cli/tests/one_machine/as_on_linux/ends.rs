@@ -1,13 +1,13 @@
 //! Connections end as they do on Linux, and what came before an end is not lost.
 
 use std::{
-    io::{Read, Write},
-    net::Shutdown,
+    io::{ErrorKind, Read, Write},
+    net::{Shutdown, TcpStream},
 };
 
 use rustix::process::Signal;
 
-use super::{Program, Service, check, compare, reset};
+use super::{Program, Service, check, compare, patient, reset};
 
 #[test]
 fn a_reset_is_an_error_after_the_last_bytes_and_a_half_close_is_none() {
@@ -255,6 +255,18 @@ fn a_client_that_was_never_accepted_is_reset_by_a_crash_or_a_kill() {
         };
         compare(source, peers, &["it waits", "connection reset"]);
     }
+}
+
+#[test]
+fn a_port_that_the_program_has_closed_turns_clients_away() {
+    let source = r#"static void run(void) { close(listener), say("closed"), pause(); }"#;
+    let peers = |service: &mut Service| {
+        service.hear(1);
+        let client = TcpStream::connect(service.address).map(patient);
+        let error = client.and_then(|mut client| client.read(&mut [0])).unwrap_err();
+        assert!(matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset));
+    };
+    compare(source, peers, &["closed"]);
 }
 
 #[test]
