@@ -12,6 +12,7 @@ use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     net::sockopt,
 };
+use socket2::SockRef;
 
 use crate::{
     control::{Ends, SocketOption},
@@ -22,6 +23,9 @@ use crate::{
 const MOST_UNSENT_BYTES: usize = 4 << 20;
 /// A guest hears of its bytes at the latest when this many have been sent.
 const MOST_UNACKNOWLEDGED_BYTES: usize = 128 << 10;
+/// Linux charges a socket's buffer for each segment's `sk_buff` and headers too, which take up to
+/// 1,280 bytes on common kernels.
+const SEGMENT_OVERHEAD_BYTES: usize = 1536;
 
 /// Dropping it closes it. Its peer gets a reset, and not a clean end, if any bytes were still unsent.
 #[derive(Debug)]
@@ -102,6 +106,8 @@ impl Connection {
         tls: Option<Session>,
     ) -> Connection {
         _ = socket.set_nodelay(true);
+        // With the host's own mark, the socket might refuse bytes for which its buffer has room.
+        _ = SockRef::from(&socket).set_tcp_notsent_lowat(i32::MAX as u32);
         let is_unserved = origin == Origin::Accepted;
         if is_unserved {
             reset_when_closed(&socket);
@@ -289,8 +295,13 @@ impl Connection {
 
     /// How many bytes a socket that has room is sure to take, since Linux counts its own overhead too.
     pub(crate) fn renew_window(&mut self) -> usize {
-        let buffer_bytes = sockopt::socket_send_buffer_size(&self.socket);
-        self.window = buffer_bytes.map_or(MOST_UNACKNOWLEDGED_BYTES, |bytes| bytes / 4);
+        let socket = SockRef::from(&self.socket);
+        let buffer = socket.send_buffer_size().unwrap_or(0);
+        // A peer with a small window makes the segments small.
+        let segment = socket.tcp_mss().unwrap_or(0) as usize;
+        let segments = buffer / 3 / (segment + SEGMENT_OVERHEAD_BYTES);
+        // A socket that has any room takes one segment.
+        self.window = (segments.max(1) * segment).min(buffer / 4).max(1);
         self.window
     }
 

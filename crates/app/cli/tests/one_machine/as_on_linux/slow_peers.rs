@@ -8,8 +8,9 @@ use std::{
 };
 
 use rustix::process::Signal;
+use socket2::{Domain, Socket, Type};
 
-use super::{PATIENCE, Program, Service, check};
+use super::{PATIENCE, Program, Service, check, patient};
 
 /// Longer than a bare guest's client may keep others waiting.
 const PAUSE: Duration = Duration::from_secs(4);
@@ -151,6 +152,29 @@ fn a_stalled_client_gets_all_that_was_written_though_the_program_outlasts_the_st
 fn a_stalled_backend_behind_a_slow_link_gets_all_that_was_written_before_a_kill() {
     let program = Program::build(&WRITES_UNTIL_STALLED.replace("PEER", "dial_backend()"));
     let service = program.recorded_with(SMALL_BUFFERS);
+    let backend = service.dialled();
+    stop_beside_a_stalled_peer(service, backend, Signal::KILL);
+}
+
+#[test]
+fn a_stalled_client_with_a_tiny_window_gets_all_that_was_written_before_a_kill() {
+    for (buffer_bytes, segment_bytes) in [(4096, 1460), (1024, 30_000)] {
+        let program = Program::build(&WRITES_UNTIL_STALLED.replace("PEER", "next_client()"));
+        let service = program.recorded();
+        let client = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        client.set_recv_buffer_size(buffer_bytes).unwrap();
+        client.set_tcp_mss(segment_bytes).unwrap();
+        client.connect(&service.address.into()).unwrap();
+        stop_beside_a_stalled_peer(service, patient(client.into()), Signal::KILL);
+    }
+}
+
+#[test]
+fn a_stalled_backend_gets_all_that_was_written_though_the_host_limits_unsent_bytes() {
+    let program = Program::build(&WRITES_UNTIL_STALLED.replace("PEER", "dial_backend()"));
+    let library = SMALL_BUFFERS.replace("SOL_SOCKET, SO_SNDBUF", "IPPROTO_TCP, TCP_NOTSENT_LOWAT");
+    let headers = "#include <netinet/in.h>\n#include <netinet/tcp.h>\n";
+    let service = program.recorded_with(&[headers, &library].concat());
     let backend = service.dialled();
     stop_beside_a_stalled_peer(service, backend, Signal::KILL);
 }
