@@ -85,6 +85,10 @@ impl Live {
         *stdio || listen.len() + paths + connect.len() + environment.len() + arguments.len() > 0
     }
 
+    pub(crate) fn is_listening(&self) -> bool {
+        !self.listen.is_empty()
+    }
+
     pub(crate) fn progress_bar(&self) -> ProgressBar {
         match self.stdio {
             // A progress bar would be drawn over the guest's own output.

@@ -40,6 +40,7 @@ mod recording_folder;
 mod remote;
 mod sandbox;
 mod sequential;
+mod service_end;
 mod signals;
 mod spooling;
 mod story;

@@ -202,6 +202,11 @@ impl Destination {
         (preparation, saving)
     }
 
+    /// Where live or piped traffic goes first.
+    pub(crate) fn folder(&self, spools: &SpoolRoot) -> anyhow::Result<PathBuf> {
+        self.out.clone().map_or_else(|| spools.path(), Ok)
+    }
+
     fn name(&self) -> String {
         self.upload.clone().unwrap_or_default()
     }

@@ -4,17 +4,16 @@ use std::{
     fs::{self, File},
     io::{self, Read},
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
 };
 
 use anyhow::{Context, anyhow, bail};
-use contrail_live::{Bridge, GuestEnd};
+use contrail_live::GuestEnd;
 use contrail_machine::Program;
 use contrail_recording::{Cadence, Error, Options, PipedTraffic, TrafficReader};
 
 use super::destination::{Destination, Run};
 use crate::{
-    exit::bad_input, help, live::Live, progress::{self, say_later}, signals::Signals, spooling::SpoolRoot, values,
+    exit::bad_input, help, live::Live, progress, service_end, signals::Signals, spooling::SpoolRoot, values,
 };
 
 #[derive(Debug, clap::Args)]
@@ -77,9 +76,10 @@ async fn record(arguments: &Arguments, path: &Path) -> anyhow::Result<()> {
     let watch_signals = || Signals::watch().context("cannot watch for signals");
     if live.is_wanted() {
         refuse_old_kit(&elf)?;
-        let signals = watch_signals()?;
+        let (signals, disk) = (watch_signals()?, destination.folder(spools)?);
         let mut bridge = Box::new(live.bridge(guest, signals.end_run.clone())?);
-        let (failure, end) = (bridge.output_failure(), watch_end(&mut bridge, &signals));
+        let failure = bridge.output_failure();
+        let end = service_end::watch(&mut bridge, live.is_listening(), disk, &signals);
         let run = run(live.progress_bar());
         let name = destination.record_unrepeatable(&run, bridge, spools, &signals).await?;
         let advice = format!("Its run is saved: see `contrail info {name}`");
@@ -101,30 +101,6 @@ async fn record(arguments: &Arguments, path: &Path) -> anyhow::Result<()> {
     let pipe = PipedTraffic::new(signals.watch_pipe(file), signals.end_run.clone())
         .map_err(Error::from)?;
     destination.record_unrepeatable(&run(bar), Box::new(pipe), spools, &signals).await.map(drop)
-}
-
-/// Tells of a service's end at once, since saving or sending its run may never end.
-fn watch_end(bridge: &mut Bridge, signals: &Signals) -> Arc<OnceLock<GuestEnd>> {
-    let (noted, exit_soon) = (Arc::<OnceLock<GuestEnd>>::default(), signals.exit_soon.clone());
-    let own = noted.clone();
-    bridge.on_end(move |end| {
-        _ = own.set(end);
-        match end {
-            GuestEnd::Crash(crash) => {
-                say_later(format!("THE GUEST CRASHED, {crash}."));
-                // It is started again only once this process has gone.
-                exit_soon.cancel();
-            }
-            GuestEnd::Forced => say_later(
-                "THE GUEST WAS ENDED BY FORCE, since it did not exit after the stop.".into(),
-            ),
-            GuestEnd::Exit { code: code @ 1.. } => {
-                say_later(format!("warning: the guest exited with code {code}"));
-            }
-            GuestEnd::Exit { .. } => {}
-        }
-    });
-    noted
 }
 
 fn refuse_old_kit(elf: &[u8]) -> anyhow::Result<()> {

@@ -14,7 +14,7 @@ use contrail_recording::{Message, TrafficWriter};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::{bad_input::BAD_INPUT, harness::Folder};
+use crate::{bad_input::BAD_INPUT, harness::Folder, programs::ROOT};
 
 const MESSAGE_BYTES: usize = 1000;
 const LEFT_IN_SPOOL: i32 = 75;
@@ -473,4 +473,64 @@ fn a_service_is_recorded_again_once_its_disk_has_room() {
         let found = String::from_utf8(folder.run(&search).stdout).unwrap();
         assert!(found.contains("once more"), "{found}");
     }
+}
+
+/// Echoes, and does `LAST_ACT` at a message of one byte.
+fn build_mortal_service(folder: &Folder, last_act: &str) {
+    let source = "#include <contrail.h>
+        int main(void) {
+            for (char bytes[1000];;) {
+                struct contrail_message message = contrail_recv(bytes, sizeof bytes);
+                if (message.length <= 1) LAST_ACT;
+                contrail_send(bytes, message.length, message.channel);
+            }
+        }";
+    folder.write("mortal.c", source.replace("LAST_ACT", last_act));
+    folder.ok(&format!("{ROOT}/guests/kit/build -o mortal.elf mortal.c"));
+}
+
+#[test]
+fn a_crash_is_told_during_and_after_a_stop_of_the_recording() {
+    for has_room_again in [false, true] {
+        let folder = Folder::new();
+        let _node = silent_cluster(&folder);
+        build_mortal_service(&folder, "__builtin_trap()");
+        let mut recorder =
+            Recorder::serve(&folder, "cp mortal.elf echo.elf; ulimit -Sf 0; exec", UPLOAD);
+        recorder.says("RECORDING STOPPED");
+        if has_room_again {
+            folder.ok(&format!("prlimit --pid {} --fsize=unlimited", recorder.process.id()));
+            recorder.says("RECORDING AGAIN");
+        }
+        recorder.client.as_mut().unwrap().write_all(b"!").unwrap();
+        recorder.says("THE GUEST CRASHED");
+        assert!(matches!(recorder.status(), Some(1 | LEFT_IN_SPOOL)));
+    }
+}
+
+#[test]
+fn the_recorder_of_a_service_that_has_exited_does_not_wait_for_its_cluster() {
+    let folder = Folder::new();
+    let _node = silent_cluster(&folder);
+    build_mortal_service(&folder, "return 1");
+    let mut recorder = Recorder::serve(&folder, "cp mortal.elf echo.elf; exec", UPLOAD);
+    recorder.client.as_mut().unwrap().write_all(b"!").unwrap();
+    recorder.says("exited with code 1");
+    assert_eq!(recorder.status(), Some(LEFT_IN_SPOOL));
+}
+
+#[test]
+fn the_recorder_of_a_crashed_service_says_so_and_exits_though_its_disk_hangs() {
+    let folder = Folder::new();
+    build_mortal_service(&folder, "__builtin_trap()");
+    folder.write("disk.c", HANGING_DISK);
+    folder.ok("cc -shared -fPIC disk.c -o disk.so");
+    let preparation = "cp mortal.elf echo.elf; LD_PRELOAD=./disk.so exec";
+    let mut recorder = Recorder::serve(&folder, preparation, "--out rec");
+    recorder.talk(1);
+    folder.write("hang", "");
+    recorder.client.as_mut().unwrap().write_all(b"!").unwrap();
+    recorder.says("THE GUEST CRASHED");
+    recorder.says("The end of the run is not saved");
+    assert_eq!(recorder.status(), Some(1));
 }

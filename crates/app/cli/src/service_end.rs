@@ -1,0 +1,74 @@
+//! What a recorder does as soon as its live guest has ended, since saving or sending the run may never end.
+
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock, mpsc},
+    thread,
+    time::Duration,
+};
+
+use contrail_live::{Bridge, GuestEnd};
+
+use crate::{exit::Status, progress::say_later, signals::Signals};
+
+/// A disk that takes no small write in this time hangs. One that is only slow gets all of the run.
+const DISK_PATIENCE: Duration = Duration::from_secs(20);
+const PROBE_PERIOD: Duration = Duration::from_secs(1);
+const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Gives what will hold the guest's end. The run is saved in `folder`.
+pub(crate) fn watch(
+    bridge: &mut Bridge,
+    is_listening: bool,
+    folder: PathBuf,
+    signals: &Signals,
+) -> Arc<OnceLock<GuestEnd>> {
+    let noted = Arc::<OnceLock<GuestEnd>>::default();
+    let (own, stop, exit_soon) = (noted.clone(), signals.end_run.clone(), signals.exit_soon.clone());
+    bridge.on_end(move |end| {
+        _ = own.set(end);
+        mention(end);
+        // A service is started again only once this process has gone.
+        if matches!(end, GuestEnd::Crash(_)) || is_listening && !stop.is_cancelled() {
+            exit_soon.cancel();
+            _ = thread::Builder::new().spawn(move || exit_if_the_disk_hangs(folder));
+        }
+    });
+    noted
+}
+
+fn mention(end: GuestEnd) {
+    say_later(match end {
+        GuestEnd::Exit { code: 0 } => return,
+        GuestEnd::Exit { code } => format!("warning: the guest exited with code {code}"),
+        GuestEnd::Crash(crash) => format!("THE GUEST CRASHED, {crash}."),
+        GuestEnd::Forced => "THE GUEST WAS ENDED BY FORCE: it did not exit after the stop.".into(),
+    });
+}
+
+fn exit_if_the_disk_hangs(folder: PathBuf) {
+    let (tell, answers) = mpsc::channel();
+    let shown = folder.display().to_string();
+    _ = thread::Builder::new().spawn(move || {
+        while tell.send(()).is_ok() {
+            thread::sleep(PROBE_PERIOD);
+            // A refusal is an answer too.
+            _ = probe(&folder);
+        }
+    });
+    let mut outcomes = std::iter::repeat_with(|| answers.recv_timeout(DISK_PATIENCE));
+    if outcomes.find_map(Result::err) == Some(mpsc::RecvTimeoutError::Timeout) {
+        say_later(format!(
+            "error: the disk of {shown} has not answered in {DISK_PATIENCE:?}. The end of the run \
+             is not saved, so that the service can be started again"
+        ));
+        thread::sleep(LAST_WORDS_PATIENCE);
+        std::process::exit(Status::Failure as i32);
+    }
+}
+
+fn probe(folder: &Path) -> io::Result<()> {
+    let mut file = tempfile::tempfile_in(folder)?;
+    file.write_all(&[1]).and_then(|()| file.sync_all())
+}
