@@ -477,6 +477,9 @@ impl Traffic for Bridge {
                 }
             }
             CONTROL_CHANNEL => {
+                if bytes == old_kit::FOURTH_GREETING {
+                    self.warn_once(old_kit::FOURTH_WARNING.into());
+                }
                 let text = String::from_utf8_lossy(bytes);
                 text.lines().filter_map(Request::parse).for_each(|request| self.obey(request));
             }

@@ -13,6 +13,12 @@ use contrail_recording::CONTROL_CHANNEL;
 /// Those kits greet the recorder before they run any of the program, far sooner than this.
 const INSTRUCTIONS_MAX: InstructionCount = InstructionCount(1_000_000);
 
+/// The kit of 0.4.0 is served, but the recorder cannot make up for all of its faults.
+pub(crate) const FOURTH_GREETING: &[u8] = b"start 4\nstart 3\nstart 2\n";
+pub(crate) const FOURTH_WARNING: &str = "the guest was built with the kit of 0.4.0, in which it can \
+    miss the SIGTERM of a stop, and take lost output for printed. Link it again with this release's \
+    guests/kit/cc";
+
 /// Ends a run at its first call, with whether that is an old kit's greeting.
 struct FirstCall;
 

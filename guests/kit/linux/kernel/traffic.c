@@ -195,7 +195,7 @@ static void receive(bool is_waiting) {
 }
 
 void traffic_start(void) {
-    static const char greeting[] = "start 4\nstart 3\nstart 2\n", setup[] = "setup\n";
+    static const char greeting[] = "start 4\nstart 3\nstart 2\nkit 5\n", setup[] = "setup\n";
     contrail_send(greeting, strlen(greeting), CONTROL_CHANNEL);
     held = machine_recv(message, MESSAGE_BYTES);
     is_holding = true;

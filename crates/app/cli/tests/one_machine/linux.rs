@@ -108,6 +108,24 @@ fn a_guest_of_an_older_kit_is_not_served_and_its_recordings_still_open() {
 }
 
 #[test]
+fn a_guest_of_the_fourth_kit_is_served_with_advice_to_link_it_again() {
+    let folder = Folder::new();
+    let source = r#"#include <contrail.h>
+        int main(void) {
+            contrail_send("start 4\nstart 3\nstart 2\n", 24, 4294967293u);
+            contrail_send("served", 6, 1);
+        }"#;
+    folder.write("fourth.c", source);
+    folder.ok(&format!("{ROOT}/guests/kit/build -o fourth.elf fourth.c"));
+    let told = folder.ok("contrail record fourth.elf --stdio --out fourth 2>&1");
+    assert!(told.contains("served") && told.contains("kit of 0.4.0"), "{told}");
+    folder.write("present.c", "int main(void) {}");
+    folder.ok(&format!("{ROOT}/guests/kit/cc -o present.elf present.c"));
+    let told = folder.ok("contrail record present.elf --stdio --out present 2>&1");
+    assert!(!told.contains("warning"), "{told}");
+}
+
+#[test]
 fn a_bad_file_address_or_variable_is_refused_before_the_run() {
     let folder = Folder::new();
     folder.ok("contrail guest chains --out guest.elf; mkfifo pipe");
