@@ -25,7 +25,8 @@ pub(crate) fn watch(
     signals: &Signals,
 ) -> Arc<OnceLock<GuestEnd>> {
     let noted = Arc::<OnceLock<GuestEnd>>::default();
-    let (own, stop, exit_soon) = (noted.clone(), signals.end_run.clone(), signals.exit_soon.clone());
+    let (own, stop, exit_soon) =
+        (noted.clone(), signals.end_run.clone(), signals.exit_soon.clone());
     bridge.on_end(move |end| {
         _ = own.set(end);
         mention(end);

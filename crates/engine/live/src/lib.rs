@@ -135,7 +135,8 @@ impl Bridge {
     ) -> io::Result<Bridge> {
         let network = Network::new(listeners, warn)?;
         let read_input = || StandardInput::start(network.waker()?);
-        let standard_output = surroundings.stdio.then(|| StandardOutput::take(&network)).transpose()?;
+        let standard_output =
+            surroundings.stdio.then(|| StandardOutput::take(&network)).transpose()?;
         Ok(Bridge {
             standard_input: surroundings.stdio.then(read_input).transpose()?,
             standard_output: standard_output.unwrap_or_default(),

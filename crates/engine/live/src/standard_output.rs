@@ -86,7 +86,8 @@ impl StandardOutput {
     /// For a guest that takes the write for done. Nothing must be unsent.
     pub(crate) fn send(&mut self, channel: Channel, bytes: &[u8], inbox: &mut Inbox) {
         if self.files.contains_key(&channel) {
-            self.unsent = Some(Output { channel, bytes: bytes.into(), written: 0, is_awaited: false });
+            self.unsent =
+                Some(Output { channel, bytes: bytes.into(), written: 0, is_awaited: false });
             self.flush(Duration::ZERO, inbox);
         }
     }

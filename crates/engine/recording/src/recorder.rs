@@ -36,7 +36,10 @@ use crate::{
     Traffic, TrafficError,
     checkpoint::CheckpointWriter,
     elf::ElfFile,
-    manifest::{MAX_CHECKPOINT_GAP, MAX_INSTRUCTIONS, MAX_MANIFEST_BYTES, MAX_PROGRAM_BYTES, MAX_SPAN_INSTRUCTIONS},
+    manifest::{
+        MAX_CHECKPOINT_GAP, MAX_INSTRUCTIONS, MAX_MANIFEST_BYTES, MAX_PROGRAM_BYTES,
+        MAX_SPAN_INSTRUCTIONS,
+    },
     maps::MapWriter,
     storage::Storage,
     stream::StreamWriter,

@@ -11,8 +11,8 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use contrail_api::{NewUpload, unix_nanoseconds};
 use contrail_recording::{
-    Error, LatestEvent, Notice, Options, Progress, Recording, Reserve, Retention, Saving,
-    Sequels, Traffic, record_and_save, record_service,
+    Error, LatestEvent, Notice, Options, Progress, Recording, Reserve, Retention, Saving, Sequels,
+    Traffic, record_and_save, record_service,
 };
 use contrail_spool::{Address, Login, Spool, Succession, recording_store};
 use futures::future::join_all;

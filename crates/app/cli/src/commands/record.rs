@@ -13,7 +13,8 @@ use contrail_recording::{Cadence, Error, Options, PipedTraffic, TrafficReader};
 
 use super::destination::{Destination, Run};
 use crate::{
-    exit::bad_input, help, live::Live, progress, service_end, signals::Signals, spooling::SpoolRoot, values,
+    exit::bad_input, help, live::Live, progress, service_end, signals::Signals,
+    spooling::SpoolRoot, values,
 };
 
 #[derive(Debug, clap::Args)]

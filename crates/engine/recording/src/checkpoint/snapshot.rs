@@ -82,7 +82,8 @@ impl Snapshot {
     /// Brings only `hasher` up to date with the `changed` pages, which ascend.
     pub(super) fn hash(&self, memory: &Memory, changed: &[Page], hasher: &mut StateHasher) {
         let hash = |&page: &Page| (page, PageHash::of(page, memory));
-        let parts = on_threads(self.shares(changed), |pages| Vec::from_iter(pages.iter().map(hash)));
+        let parts =
+            on_threads(self.shares(changed), |pages| Vec::from_iter(pages.iter().map(hash)));
         parts.into_iter().flatten().for_each(|(page, hash)| hasher.set(page, hash));
     }
 

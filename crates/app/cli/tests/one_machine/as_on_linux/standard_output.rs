@@ -105,5 +105,9 @@ fn a_write_that_may_not_block_fails_when_the_pipe_is_full() {
         while (write(1, block, 4096) > 0) continue;
         if (errno == EAGAIN) write(client, "!", 1);
     }"#;
-    check(source, |service| service.read_to_end(&service.client(b"")), &["1 bytes, and a clean end"]);
+    check(
+        source,
+        |service| service.read_to_end(&service.client(b"")),
+        &["1 bytes, and a clean end"],
+    );
 }
