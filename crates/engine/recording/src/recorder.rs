@@ -597,7 +597,7 @@ impl<'a> Recorder<'a> {
         let span = self.host_span.map(|span| span.saturating_mul(slowdown));
         let due = span.and_then(|span| Instant::now().checked_add(span));
         self.world.next_checkpoint =
-            due.map(|limit| Timer { after: self.checkpoints.last(), limit });
+            due.map(|limit| Timer { after: self.machine.cpu.instructions, limit });
     }
 
     fn set_length_timers(&mut self) {

@@ -4,9 +4,10 @@ use std::{
     fs::File,
     io::{BufRead, BufReader, Read, Write},
     os::fd::OwnedFd,
+    process::Command,
 };
 
-use super::{Program, Service, check};
+use super::{Program, Service, check, recorder};
 
 #[test]
 fn the_first_write_after_the_reader_has_left_fails() {
@@ -31,28 +32,24 @@ fn a_write_to_a_full_disk_fails_and_a_later_one_succeeds() {
                 dprintf(client, "%d\n", write(1, "order\n", 6) < 0 ? errno : 0);
         }"#,
     );
-    let mut service = program.recorded_with(
-        r#"#include <errno.h>
-        #include <string.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        ssize_t write(int fd, const void *bytes, size_t length) {
-            if (length == 6 && !memcmp(bytes, "order\n", 6) && !access("full", F_OK))
-                return errno = ENOSPC, -1;
-            return syscall(SYS_write, fd, bytes, length);
-        }"#,
-    );
+    // A limit on the size of files that only this one reaches.
+    program.folder.ok("truncate -s 1G orders");
+    let mut service = program.start(|backend| {
+        let (recorder, mut shell) = (recorder(backend), Command::new("bash"));
+        shell.args(["-c", r#"exec "$0" "$@" >>orders"#]).arg(recorder.get_program());
+        shell.args(recorder.get_args());
+        shell
+    });
     let client = service.client(b"");
     let mut replies = BufReader::new(&client).lines();
-    let errors = ["true", "touch full", "rm full"].map(|change| {
-        program.folder.ok(change);
+    let errors = ["unlimited", "1073741824", "unlimited"].map(|limit| {
+        program.folder.ok(&format!("prlimit --pid {} --fsize={limit}:", service.process.id()));
         (&client).write_all(b"?").unwrap();
         replies.next().unwrap().unwrap()
     });
-    assert_eq!(errors, ["0", "28", "0"]);
-    service.stop();
-    service.hear(usize::MAX);
-    assert_eq!(service.seen, ["order", "order"]);
+    assert_eq!(errors, ["0", &libc::EFBIG.to_string(), "0"]);
+    assert_eq!(service.stop(), Some(1));
+    assert_eq!(program.folder.ok("tail -c 13 orders"), "\0order\norder\n");
 }
 
 /// One thread confirms each line that it prints. The other says when no more can be printed.
