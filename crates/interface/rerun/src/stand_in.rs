@@ -20,6 +20,8 @@ pub(crate) struct StandIn {
     connections: BTreeMap<Channel, Window>,
     /// Those on which the new guest has used up its room.
     full: Vec<Channel>,
+    /// The standard streams that it was told are full.
+    pub(crate) full_prints: Vec<Channel>,
 }
 
 /// What one guest has asked for, and has not yet had.
@@ -54,6 +56,11 @@ const ALARM_SLACK_NANOSECONDS: u64 = 1_000_000;
 
 pub(crate) fn is_answer_to_change(verb: &str) -> bool {
     matches!(verb, "done" | "error")
+}
+
+/// A slow reader of the recorded guest's prints does not hold up one that has strayed.
+pub(crate) fn says_full(verb: &str, rest: &str) -> bool {
+    is_answer_to_change(verb) && rest.ends_with(" full")
 }
 
 impl Requests {
@@ -128,14 +135,17 @@ impl StandIn {
     }
 
     pub(crate) fn note_new_message(&mut self, channel: Channel, bytes: &[u8]) {
-        self.new.note_message(channel, bytes);
         let (verb, rest) = control_line(channel, bytes);
+        let change = self.new.change.as_ref().filter(|_| says_full(verb, rest));
+        self.full_prints.extend(change.and_then(|it| channel_in(it.0.strip_prefix("print ")?)));
+        self.new.note_message(channel, bytes);
         let number = |place| rest.split(' ').nth(place).and_then(|word| word.parse::<u64>().ok());
         match (verb, channel_in(rest)) {
             ("open" | "connected", Some(channel)) => {
                 let room = number(6).unwrap_or(u64::MAX);
                 self.connections.insert(channel, Window { unacknowledged: 0, room });
             }
+            ("room", Some(channel)) => self.full_prints.retain(|&full| full != channel),
             ("sent", Some(channel)) if let Some(window) = self.connections.get_mut(&channel) => {
                 window.unacknowledged =
                     window.unacknowledged.saturating_sub(number(1).unwrap_or(0));

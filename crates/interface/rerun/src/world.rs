@@ -16,7 +16,7 @@ use crate::{
     comparison::{Comparison, Run},
     files::{Files, file_of, is_file},
     script::{Script, channel_in, control_line},
-    stand_in::{StandIn, is_answer_to_change},
+    stand_in::{StandIn, is_answer_to_change, says_full},
 };
 
 pub(crate) struct Rehearsal<'a> {
@@ -310,8 +310,9 @@ impl<'a> Rehearsal<'a> {
                 Some(file) if self.files_in_place.contains(&file) => false,
                 Some(file) => plays_recorder || self.files.is_replaced(file),
                 None => {
-                    plays_recorder
-                        && matches!(control_line(channel, bytes).0, "timer" | "ready" | "done")
+                    let (verb, rest) = control_line(channel, bytes);
+                    let is_made_up = matches!(verb, "timer" | "ready" | "done" | "room");
+                    plays_recorder && (is_made_up || says_full(verb, rest))
                 }
             };
             if !is_own {
@@ -396,6 +397,15 @@ impl<'a> Rehearsal<'a> {
         else {
             return Ok(None);
         };
+        // While the calls are in order, the later ones must not be passed.
+        if self.divergence.is_none()
+            && let Some(next) = self.script.messages.next
+            && control_line(next.channel, self.script.messages.peek()?).0 == "done"
+        {
+            self.pass_outputs()?;
+            self.pass_message()?;
+            return Ok(Some(format!("done {written}\n")));
+        }
         self.look_ahead()?;
         self.pass_outputs()?;
         if self.stand_in.recorded.change == self.stand_in.new.change
@@ -411,6 +421,9 @@ impl<'a> Rehearsal<'a> {
         let StandIn { recorded, new, .. } = &self.stand_in;
         if new.batch > 0 {
             return Ok((new.batch > recorded.batch).then(|| FILLER.into()));
+        }
+        if let Some(channel) = self.stand_in.full_prints.first() {
+            return Ok(Some(format!("room {channel}\n")));
         }
         let batch = (recorded.batch > 1).then(|| format!("ready {}\n", recorded.batch));
         let owes_reply = self.comparison.owes_reply();
