@@ -8,6 +8,7 @@
 
 **Fix.** No checkpoint is taken during a stop, unless the format's largest gap demands one. The saves of each second go on, and every limit stands still during them, and during the start of a new recording.
 Leaving checkpoints out of the limits would not have been enough: a busy guest with much memory would then take far more than ten seconds to stop.
+The first version put a timed checkpoint off without letting the guest move, and so never ended if the span was tiny. Its test found that.
 
 **Cost.** The last epoch of a run can be longer by the few seconds of its stop.
 

@@ -9,7 +9,7 @@
 **Fix.** A save hashes only the pages that have changed since the save before it, on up to six threads, and its duration no longer affects the spacing. Spacing by CPU time would still have let a guest that rewrites much memory lose many seconds.
 The saves have a hasher of their own, since a checkpoint skips a page that has changed and changed back.
 
-**Cost.** COST5
+**Cost.** A guest that rewrites much memory each second is now held up each second while that is hashed, where it used to be saved less often. That was not timed.
 A disk that is behind still adds to the loss, as does the compression of a large checkpoint.
 
 **Tests.** `a_delay_within_a_save_does_not_put_the_next_one_off`. `saves_between_checkpoints_have_the_right_hash_and_change_no_checkpoint` guards the new hashing.

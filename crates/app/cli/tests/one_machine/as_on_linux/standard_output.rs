@@ -76,7 +76,8 @@ fn a_stop_loses_no_line_that_was_confirmed_while_the_reader_was_behind() {
     assert_eq!(service.stop(), Some(0));
     service.hear(usize::MAX);
     let confirmed = client.read_to_end(&mut Vec::new()).unwrap();
-    assert!((1..=service.seen.len()).contains(&confirmed), "{confirmed}, {}", service.seen.len());
+    let arrived = service.seen.iter().filter(|line| line.len() == 999).count();
+    assert!((1..=arrived).contains(&confirmed), "{confirmed} were confirmed, of {arrived}");
 }
 
 #[test]
@@ -92,6 +93,26 @@ fn a_stalled_reader_holds_up_only_the_printing_thread_and_then_gets_each_line_on
     let lengths = events["events"].as_array().unwrap().iter().map(|event| &event["length"]);
     assert_eq!(lengths.map(|length| length.as_u64().unwrap()).sum::<u64>(), 1000 * 1000);
     program.folder.ok("contrail replay rec");
+}
+
+#[test]
+fn a_rerun_shows_just_the_changed_line_though_the_reader_had_stalled() {
+    let source = r#"static void run(void) {
+        for (int line = 0; line < 200; line++) {
+            if (!poll(&(struct pollfd){1, POLLOUT}, 1, 0)) dprintf(2, "stalled\n");
+            write(1, block, sprintf(block, "%999d\n", line == CHANGED ? -1 : line));
+            if (line == CHANGED) say("more");
+        }
+    }"#;
+    let program = Program::build(&source.replace("CHANGED", "-1"));
+    let mut service = program.recorded();
+    service.await_message("stalled");
+    service.hear(usize::MAX);
+    service.stop();
+    let changed = Program::build(&source.replace("CHANGED", "3"));
+    let elf = changed.folder.path("guest.elf");
+    let told = program.folder.ok(&format!("contrail rerun rec --program {}", elf.display()));
+    assert!(told.contains("more") && !told.contains(" 199"), "{told}");
 }
 
 #[test]
