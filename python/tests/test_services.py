@@ -121,15 +121,15 @@ def test_a_flow_into_what_is_not_saved_raises_unless_a_part_will_do(
 def test_a_secret_that_reaches_another_customer_is_a_leak(
     client: contrail.Client, cluster: Path, folder: Path, run: Run
 ) -> None:
-    messages = [(CONTROL, "open 100 192.0.2.1 4000 10.0.0.1 80 1\n"), (100, "to=ann card=1111")]
-    messages += [(CONTROL, "open 101 192.0.2.2 4000 10.0.0.1 80 1\n"), (101, "to=bob")]
-    (folder / "leaky.bin").write_bytes(traffic([*messages, (100, " card=2222")]))
+    messages = [(CONTROL, "open 100 192.0.2.1 4000 10.0.0.1 80 1\n"), (100, "to=ann card=1111\n")]
+    messages += [(CONTROL, "open 101 192.0.2.2 4000 10.0.0.1 80 1\n"), (101, "to=bob\n")]
+    (folder / "leaky.bin").write_bytes(traffic([*messages, (100, "to=ann card=2222\n")]))
     destination = ["--upload", "leaky", "--cluster", str(cluster)]
     run("record", "relay.elf", "--traffic", "leaky.bin", *destination)
     leaky = client.recording("leaky")
     [leak] = leaky.leaks(r"card=(\d+)", field=r"to=(\w+)")
     assert (leak.kind, leak.owners, leak.recipients) == ("certain", ["ann"], ["bob"])
-    assert (leak.input.text, leak.output.peer) == (" card=2222", "192.0.2.2:4000")
+    assert (leak.input.text, leak.output.peer) == ("to=ann card=2222\n", "192.0.2.2:4000")
     assert len(list(leaky.leaks(r"card=(\d+)"))) == 2
     assert len(list(leaky.query({}, matching=r"card=(2+)").rows())) == 4
     question = ["--secret", r"card=(\d+)", "--field", r"to=(\w+)", "--cluster", str(cluster)]

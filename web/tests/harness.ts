@@ -69,10 +69,10 @@ export function recordLeak(folder: string): Promise<string> {
   const open = (channel: number) => `open ${channel} 192.0.2.1 ${channel} 10.0.0.1 80 1\n`;
   const traffic: [number, string][] = [
     [CONTROL_CHANNEL, open(100)],
-    [100, "to=ann card=1111"],
+    [100, "to=ann card=1111\n"],
     [CONTROL_CHANNEL, open(101)],
-    [101, "to=bob"],
-    [100, " card=2222"],
+    [101, "to=bob\n"],
+    [100, "to=ann card=2222\n"],
   ];
   const messages = traffic.map(([channel, text], index) => message(index, channel, text));
   return record(join(folder, `leaky-${randomUUID()}`), "tests/relay.c", messages);

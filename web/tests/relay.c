@@ -1,4 +1,4 @@
-// Passes what comes on channel 100 to the connection that was announced last.
+// Passes what comes on channel 100 to the connection that was announced last, less any `to=NAME`.
 
 #include <contrail.h>
 #include <stdlib.h>
@@ -15,6 +15,7 @@ int main(void) {
         if (message.length == 0) return 0;
         buffer[message.length] = 0;
         if (message.channel == CONTROL_CHANNEL) latest = atoi(strchr(buffer, ' '));
-        if (message.channel == 100) contrail_send(buffer, message.length, latest);
+        unsigned skipped = strncmp(buffer, "to=", 3) ? 0 : strcspn(buffer, " ");
+        if (message.channel == 100) contrail_send(buffer + skipped, message.length - skipped, latest);
     }
 }

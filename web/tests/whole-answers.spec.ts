@@ -182,7 +182,7 @@ test("Sift takes a preset or expressions for the framing of a field", async ({ p
     await button(page, "field").click();
     await search(page, { field: "to=(\\w+)" });
     const groups = region(page, "Groups").getByRole("row").getByRole("button");
-    await expect(groups).toHaveText(["ann or bob", "bob"]);
+    await expect(groups).toHaveText(["ann or bob or (no match)", "bob"]);
     await button(page, "lines").click();
     await expect(groups).toHaveText(["(no match)", "ann", "bob"]);
     await button(page, "custom").click();

@@ -6,7 +6,7 @@ use contrail_api::{Big, EventGroup, not_followed};
 use contrail_machine::Event;
 use contrail_query::Query;
 use contrail_recording::{EventBytes, Legend, Needle, Recording, Side};
-use contrail_views::{BETWEEN_ALTERNATIVES, Involved, LastInput, Marked, Reach, Sifting};
+use contrail_views::{BETWEEN_ALTERNATIVES, Involved, LastInput, Marked, NO_MATCH, Reach, Sifting};
 use indicatif::HumanCount;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -159,7 +159,7 @@ fn print_listed(
     if sifting.field.is_none() {
         return Ok(());
     } else if !totals.groups.iter().any(is_in_doubt) {
-        let values = totals.groups.iter().filter(|group| group.name != "(no match)").count();
+        let values = totals.groups.iter().filter(|group| group.name != NO_MATCH).count();
         let is_whole = sifting.within.is_none()
             && totals.groups.iter().all(|it| it.name != contrail_views::OTHER_GROUPS);
         let count = format!("\nThe field has {}.", counted(values as u64, "different value"));
@@ -167,7 +167,7 @@ fn print_listed(
     }
     output::line(match sifting.framing {
         None => {
-            "\nSome of these events could have any of several values. --framing http or lines, or --requests with --replies, tells them apart."
+            "\nSome of these events could have any of several values, or none. --framing http or lines, or --requests with --replies, tells them apart."
         }
         Some(_) => {
             "\nSome of these events could have any of several values, since their messages have several, do not follow the framing, have a match of over 1 MiB, or have partly expired."

@@ -1,9 +1,10 @@
 //! Grouping events by a *field*: the value that a regular expression takes from a message, such as a customer's name.
 //!
 //! A reply seldom names its customer, and only the protocol says which request it answers. So by default an
-//! event gets every value that it could have, as in `ann or bob` ([`unframed`]). If the user gives the protocol's
+//! event gets every value that it could have, as in `ann or bob` or `ann or (no match)` ([`unframed`]). If the user gives the protocol's
 //! [`Framing`], each byte gets the value of its own request ([`framed`]).
 
+mod anonymous;
 mod asked;
 mod framed;
 mod http;
@@ -31,7 +32,7 @@ use self::stream::Division;
 use self::unframed::Carried;
 pub(crate) use self::values::Customers;
 use self::values::Values;
-pub use self::values::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, UNKNOWN_VALUE};
+pub use self::values::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, NO_MATCH, UNKNOWN_VALUE};
 use crate::peers::is_on_a_connection;
 use crate::sieve::Tally;
 use crate::{EVENTS_PER_CLOCK_READING, Marked, Sifting, VIEW_BYTES_MAX};

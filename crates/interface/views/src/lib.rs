@@ -31,7 +31,7 @@ use contrail_query::sets::{Block, Malformed};
 pub use decisions::{DecisionReader, Locator, fills_the_list, look_up_code};
 pub use ends::Ends;
 pub use excerpt::event;
-pub use fields::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, Framing, UNKNOWN_VALUE};
+pub use fields::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, Framing, NO_MATCH, UNKNOWN_VALUE};
 pub use involved::{Involved, Marked, Sifting};
 pub use leaks::{Flows, Leak, LeakSearch, LeakyOutput};
 pub use matches::{PatternError, matching_sources};

@@ -77,8 +77,11 @@ fn an_answer_is_grouped_and_filtered_by_peer() {
 fn a_reply_gets_every_value_that_its_connection_has_carried() {
     let folder = shop_whose_greetings_end_with("\n");
     let field = "--field '^customer: (.*)' --ignore-case --peer 0.0.0.0/0";
-    assert_eq!(groups(&folder, field), ["2 ada or cy", "1 Bob\\u{1b}", "1 (no match)"]);
-    assert_eq!(groups(&folder, "--field '9{3}'"), ["8 999"]);
+    assert_eq!(
+        groups(&folder, field),
+        ["2 ada or cy or (no match)", "1 Bob\\u{1b} or (no match)", "1 (no match)"]
+    );
+    assert_eq!(groups(&folder, "--field '9{3}'"), ["4 999", "4 999 or (no match)"]);
 
     let within = folder.json(&format!("{POISONED} {field} --within cy"))["outputs"].take();
     assert_eq!((&within["matching"], within["listed"].as_array().unwrap().len()), (&2.into(), 2));
@@ -277,7 +280,7 @@ fn a_reply_on_a_connection_whose_start_has_expired_could_be_anybodys() {
     let folder = shop_with_an_expired_start();
     for framing in ["", "--framing lines"] {
         let field = format!(r"--field 'Customer: (\w+)' {framing}");
-        assert!(groups(&folder, &field).contains(&"1 bob".into()));
+        assert!(groups(&folder, &field).contains(&"1 bob or (no match)".into()));
         // The first group is the log's.
         let within = groups(&folder, &format!("{field} --within ann"));
         assert_eq!(within, ["2 bob or (expired)", "1 (expired)"]);

@@ -43,6 +43,8 @@ pub(super) enum Token<'a> {
     Syntax(usize),
     /// The present part of the message has no more text.
     EndOfPart,
+    /// Nor has the message. Only a protocol whose bytes show that says so.
+    End,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -245,7 +247,7 @@ impl Messages<'_> {
                 }
             }
             Token::Syntax(len) => self.cover(role, len),
-            Token::EndOfPart => self.search(role, true, values)?,
+            Token::EndOfPart | Token::End => self.search(role, true, values)?,
         }
         Ok(())
     }

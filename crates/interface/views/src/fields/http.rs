@@ -67,7 +67,7 @@ impl Protocol for Http {
             }
             self.states[role as usize] = next;
             if next == State::Body(0) {
-                emit(role, Token::EndOfPart);
+                emit(role, Token::End);
                 self.states[role as usize] = State::Head;
                 self.ended[role as usize] += 1;
             }

@@ -156,7 +156,8 @@ impl Stream {
         [&self.whole].into_iter().chain(&self.piece).chain(&self.by_events).chain(&self.unanchored)
     }
 
-    fn settled_offset(&self) -> u64 {
+    /// Every match that begins before this has been reported.
+    pub(super) fn settled_offset(&self) -> u64 {
         self.scanners().map(Scanner::settled_offset).fold(self.end, u64::min)
     }
 

@@ -77,22 +77,31 @@ fn customers(texts: &[&str]) -> Vec<String> {
     Talk::new(texts).of_events(Side::Outputs)
 }
 
+/// Gives numbers below a bound, the same in every run.
+fn dice() -> impl FnMut(usize) -> usize {
+    let mut state = 1_u64;
+    move |bound| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1);
+        (state >> 33) as usize % bound
+    }
+}
+
 #[test]
 fn a_field_is_read_though_events_split_it() {
-    assert_eq!(customers(&["to", "=bob;", "ok"]), ["bob"]);
-    assert_eq!(customers(&["to=an", "n;", "ok"]), ["ann"]);
-    assert_eq!(customers(&["t", "o=b", "o", "b", "ok"]), ["bob"]);
+    assert_eq!(customers(&["to", "=bob;\n", "ok"]), ["bob"]);
+    assert_eq!(customers(&["to=an", "n;", "ok"]), ["ann or (no match)"]);
+    assert_eq!(customers(&["t", "o=b", "o", "b", "ok"]), ["bob or (no match)"]);
     assert_eq!(customers(&["to", "=bob\nto=ann\n", "ok"]), ["ann or bob"]);
-    assert_eq!(customers(&["to=an", "n;to=bob", "ok"]), ["ann or bob"]);
-    assert_eq!(customers(&["to=ann", "to=bob", "ok"]), ["ann or annto or bob"]);
-    assert_eq!(customers(&["to=ann;to=bo", "ok", "b;", "ok"])[1], "ann or bo or bob");
+    assert_eq!(customers(&["to=an", "n;to=bob", "ok"]), ["ann or bob or (no match)"]);
+    assert_eq!(customers(&["to=ann", "to=bob", "ok"]), ["ann or annto or bob or (no match)"]);
+    assert_eq!(customers(&["to=ann;to=bo", "ok", "b;", "ok"])[1], "ann or bo or bob or (no match)");
     let talk = Talk::new(["to=ann\nt", "o=b", "ob\n", "ok"]).with_field("to=(.*)");
     assert_eq!(talk.of_events(Side::Outputs), ["ann or bob"]);
 }
 
 #[test]
 fn a_header_is_read_wherever_packets_end() {
-    let request = "GET /\nto: Zoë日\n\n".as_bytes();
+    let request = "GET / HTTP/1.1\nto: Zoë日\n\n".as_bytes();
     for field in [r"to: (\w+)", "to: (.*)", "(?m)^to: (.*)$", r"to: (\S+)\n"] {
         let in_two = (1..request.len()).map(|cut| vec![&request[..cut], &request[cut..]]);
         for packets in in_two.chain([request.chunks(1).collect()]) {
@@ -118,7 +127,11 @@ fn no_cut_hides_a_customer() {
             |cut| bytes[..cut].chunks(100).chain(bytes[cut..].chunks(100)).collect::<Vec<_>>();
         for packets in cuts.map(cut_at).chain([1, 7].map(|len| bytes.chunks(len).collect())) {
             let talk = Talk::new(packets.iter().copied().chain([&b"ok"[..]])).with_field(field);
-            assert_eq!(talk.of_events(Side::Outputs), [expected], "{field} in {packets:?}");
+            assert_eq!(
+                talk.of_events(Side::Outputs),
+                [format!("{expected} or (no match)")],
+                "{field} in {packets:?}"
+            );
         }
     }
 }
@@ -143,11 +156,7 @@ fn a_stream_is_matched_as_one_text() {
     ];
     let (repeats, letters) =
         (["", "", "", "*", "+", "?", "+?", "{2,3}"], "aab \r\néé日".as_bytes());
-    let mut state = 1_u64;
-    let mut below = |bound: usize| {
-        state = state.wrapping_mul(6364136223846793005).wrapping_add(1);
-        (state >> 33) as usize % bound
-    };
+    let mut below = dice();
     for _ in 0..300 {
         let mut part =
             |_| format!("(?:{}){}", atoms[below(atoms.len())], repeats[below(repeats.len())]);
@@ -185,7 +194,7 @@ fn a_write_to_a_log_has_the_values_of_its_lines() {
     assert_eq!(in_log(&["to=ann FAI", "LED\nto=bob\n"]), ["ann", "ann or bob"]);
     assert_eq!(
         in_log(&["to=ann\n", "FAILED\n", "to=bob\n", "to=cy\n"]),
-        ["ann", "ann or bob", "bob", "cy"]
+        ["ann", "ann or bob or (no match)", "bob", "cy"]
     );
 }
 
@@ -199,7 +208,7 @@ fn of_bare_guest(messages: &[&str]) -> Vec<String> {
 fn a_bare_guests_events_are_messages_unless_they_may_be_pieces_of_lines() {
     assert_eq!(
         of_bare_guest(&["to=ann;", "GET to=bob;", "t", "o=cy;", "ping"]),
-        ["ann", "bob", "cy", "cy", "ann or bob or cy"]
+        ["ann", "bob", "cy", "cy", "ann or bob or cy or (no match)"]
     );
     assert_eq!(
         of_bare_guest(&["to=ann\n", "FAILED to=b", "ob\n"]),
@@ -229,17 +238,20 @@ fn a_connection_with_a_reply_too_few_is_not_framed() {
 #[test]
 fn a_reply_that_comes_before_the_field_of_its_request_could_have_that_value() {
     let refusal = ">HTTP/1.1 413 Too Large\r\n\r\n";
-    assert_eq!(customers(&["POST /\n\n", refusal, "to=bob"]), ["bob"]);
-    assert_eq!(customers(&["POST /\n\n", refusal, "to=b", "ok", "ob"])[0], "b or bob");
+    assert_eq!(customers(&["POST /\n\n", refusal, "to=bob"]), ["bob or (no match)"]);
+    assert_eq!(
+        customers(&["POST /\n\n", refusal, "to=b", "ok", "ob"])[0],
+        "b or bob or (no match)"
+    );
     let pipelined = ["GET /?to=ann\n\nPOST /\n\n", "ok", refusal, "to=bob\n", "GET /?to=cy\n\n"];
-    assert_eq!(customers(&pipelined), ["ann or bob"; 2]);
+    assert_eq!(customers(&pipelined), ["ann or bob or (no match)"; 2]);
 }
 
 #[test]
 fn a_reply_could_be_for_any_earlier_request() {
-    let found = customers(&["ok", "to=ann;", "ok", "to=bob;", "ok", "to=eve;", "ok"]);
+    let found = customers(&["ok", "to=ann\n", "ok", "to=bob\n", "ok", "to=eve\n", "ok"]);
     assert_eq!(found, ["(no match)", "ann or bob", "ann or bob or eve", "ann or bob or eve"]);
-    assert_eq!(customers(&["GET /a to=bob PUT /b to=ann", "ok"]), ["ann or bob"]);
+    assert_eq!(customers(&["GET /a to=bob PUT /b to=ann\n", "ok"]), ["ann or bob"]);
 }
 
 #[test]
@@ -252,8 +264,77 @@ fn the_rest_of_a_reply_that_a_request_interrupts_names_its_own_customer() {
 #[test]
 fn a_request_still_waits_after_one_without_the_field_is_answered() {
     let talk = Talk::new(["to=ann\n", "ping\n", ">1\n", "to=bob\n", ">2\n", ">3\n"]);
-    assert_eq!(talk.of_events(Side::Outputs), ["ann or bob"; 3]);
+    assert_eq!(talk.of_events(Side::Outputs), ["ann or bob or (no match)"; 3]);
     assert_eq!(talk.framed(Preset::Lines).of_events(Side::Outputs), ["ann", "(no match)", "bob"]);
+}
+
+#[test]
+fn a_reply_to_a_request_without_the_field_is_not_given_to_another_customer() {
+    let (dee, visitor, ok) =
+        (format!("{GET}dee\r\n\r\n"), "GET / HTTP/1.1\r\n\r\n", format!(">{OK}"));
+    let in_doubt = "dee or (no match)";
+    assert_eq!(customers(&[&dee, &ok, visitor, &ok]), ["dee", in_doubt]);
+    assert_eq!(customers(&[visitor, &ok, &dee, &ok]), [in_doubt; 2]);
+    assert_eq!(customers(&[&format!("{dee}{visitor}"), &format!(">{OK}{OK}")]), [in_doubt]);
+    assert_eq!(customers(&[&dee, &ok, &dee, &ok]), ["dee"; 2]);
+    assert_eq!(customers(&["to=dee\n", "ok", "ping\n", "ok"]), ["dee", in_doubt]);
+    assert_eq!(customers(&["ping", "ok", "to=dee\n", "ok"]), [in_doubt; 2]);
+    assert_eq!(customers(&["\x04ping\x07to=dee\n", "ok"]), [in_doubt]);
+    assert_eq!(in_log(&["to=dee\n", "FAILED\n"]), ["dee", in_doubt]);
+
+    let talk = Talk::new([&dee, &ok, visitor, &ok]);
+    assert_eq!(talk.of_events(Side::Inputs), [in_doubt; 2]);
+    for (within, expected) in [("dee", 2), (in_doubt, 1), ("(no match)", 1), ("bob", 0)] {
+        let found = talk.sift(Side::Outputs, talk.positions(Side::Outputs), Some(within));
+        assert_eq!(found.matching, expected, "{within}");
+    }
+}
+
+/// Each byte's customer is known, or that it has none. The requests are pipelined and cut at random.
+#[test]
+fn the_true_value_is_among_those_of_every_event() {
+    let protocols = [
+        ["GET / HTTP/1.1\r\nx: FIELD\r\n\r\n", OK],
+        ["PUT / HTTP/1.1\r\nContent-Length: 7\r\n\r\nFIELD;", OK],
+        ["GET FIELD\n", "1\n"],
+        ["*2\r\nGET\r\nFIELD\r\n", "+OK\r\n"],
+        ["FIELD;", "1"],
+    ];
+    let mut below = dice();
+    for round in 0..200 {
+        let messages = protocols[round % protocols.len()];
+        let names = Vec::from_iter((0..1 + below(4)).map(|_| ["ann", "bob", NO_MATCH][below(3)]));
+        let (mut texts, mut owners, mut rest) = (Vec::new(), [vec![], vec![]], &names[..]);
+        while !rest.is_empty() {
+            let pipelined = rest.split_off(..1 + below(rest.len())).unwrap();
+            for (role, prefix) in [(0, ""), (1, ">")] {
+                let mut stream = String::new();
+                for &name in pipelined {
+                    let field = if name == NO_MATCH { "public" } else { &format!("to={name}") };
+                    let message = messages[role].replace("FIELD", field);
+                    owners[role].extend(vec![name; message.len()]);
+                    stream += &message;
+                }
+                let packets = stream.as_bytes().chunks([3, 20, 999][below(3)]);
+                texts.extend(packets.map(|it| [prefix.as_bytes(), it].concat()));
+            }
+        }
+        let talk = Talk::new(&texts);
+        for (side, owners) in [Side::Inputs, Side::Outputs].into_iter().zip(owners) {
+            let mut owners = owners.into_iter();
+            for run in talk.positions(side) {
+                let group = talk.groups(side, run);
+                for owner in owners.by_ref().take((run.last - run.first + 1) as usize) {
+                    let mut values = group.split(", ").flat_map(|it| it.split(" or "));
+                    assert!(values.any(|it| it == owner), "{group} in round {round}");
+                }
+                let shows_every_request = round % protocols.len() < 3;
+                if shows_every_request && !names.contains(&NO_MATCH) {
+                    assert!(!group.contains(NO_MATCH), "{group} in round {round}");
+                }
+            }
+        }
+    }
 }
 
 #[test]
@@ -366,7 +447,8 @@ fn http_is_exact_only_up_to_a_message_of_doubtful_length() {
         let replies = [OK, reply, OK].map(|reply| format!(">{reply}"));
         let found =
             Talk::new([requests, replies].concat()).framed(Preset::Http).of_events(Side::Outputs);
-        assert_eq!(found, ["ann", "ann or bob or eve", "ann or bob or eve"], "{reply}");
+        let any = "ann or bob or eve or (no match)";
+        assert_eq!(found, ["ann", any, any], "{reply}");
     }
 }
 
@@ -389,8 +471,8 @@ fn a_value_is_found_anywhere_in_a_long_body() {
 fn a_message_may_begin_in_the_middle_of_a_line_and_of_an_event() {
     let texts = ["POST /ann\n\n{}POST /bob\n\n{}", "ok"];
     let replies = |field| Talk::new(texts).with_field(field).of_events(Side::Outputs);
-    assert_eq!(replies(r"^POST /(\w+)"), ["ann or bob"]);
-    assert_eq!(replies(r"(?m)^POST /(\w+)"), ["ann"]);
+    assert_eq!(replies(r"^POST /(\w+)"), ["ann or bob or (no match)"]);
+    assert_eq!(replies(r"(?m)^POST /(\w+)"), ["ann or (no match)"]);
 
     let talk = Talk::new(["ann 3\nxyzbob 0\n", "ok"]).with_field(r"^(\w+) ");
     assert_eq!(talk.of_events(Side::Outputs), ["ann or xyzbob or (unknown)"]);

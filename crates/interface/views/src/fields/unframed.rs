@@ -6,13 +6,17 @@
 //!
 //! On any other channel an event has the values of its lines. A line without a match may belong to a longer message,
 //! so it could have any earlier value, or the next. If the channel has no lines, each event stands for one.
+//!
+//! To have no value is one of the possibilities, unless the bytes rule that out ([`super::anonymous`]).
 
 use std::collections::{HashMap, VecDeque, hash_map::Entry};
 
 use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position};
 use contrail_recording::{Error, EventBytes, Side, StreamExpression};
 
+use super::anonymous::Anonymous;
 use super::asked::Asked;
+use super::framed::Role;
 use super::stream::{Division, Place, Stream};
 use super::values::{Alternatives, Value, Values};
 use super::{ChannelKind, Question};
@@ -55,6 +59,7 @@ struct Reader {
     /// For each direction, the offset of the latest match, and the moment from which its value counts.
     latest: [Option<(u64, InstructionCount)>; 2],
     lines: Lines,
+    anonymous: Anonymous,
 }
 
 /// Gives the asked events the values of their lines.
@@ -189,7 +194,14 @@ impl Reader {
             next_request: None,
             latest: [None; 2],
             lines,
+            anonymous: Anonymous::new(division == Division::Stream),
         }
+    }
+
+    /// That of the direction that is asked about, or of the other.
+    fn role(&self, question: &Question, is_asked_side: bool) -> Role {
+        let asks_about_requests = self.kind.requests.unwrap_or(Side::Inputs) == question.side;
+        if is_asked_side == asks_about_requests { Role::Request } else { Role::Reply }
     }
 
     /// Says whether the event ends a line.
@@ -211,14 +223,17 @@ impl Reader {
         }
         let (place, mut ends_line) = (usize::from(side != question.side), false);
         let mut stream = std::mem::take(&mut self.streams[place]);
+        let role = self.role(question, place == 0);
         for offset in (0..event.len).step_by(EVENT_BYTES_MAX as usize) {
             let position = Position(event.position.0 + u64::from(offset));
             let bytes = reader.read(position, (event.len - offset).min(EVENT_BYTES_MAX))?;
             let (reading, moments) = ((pattern, self.division), [event.instruction, turn]);
+            self.anonymous.take(role, bytes, event.instruction);
             stream.take(reading, bytes, moments, &mut |ends, value| {
                 self.note(question, place == 0, ends, values.value(value)?);
                 Ok(())
             })?;
+            self.anonymous.settle(role, stream.settled_offset());
             ends_line = self.division.is_by_events() || bytes.ends_with(b"\n");
         }
         self.streams[place] = stream;
@@ -232,6 +247,7 @@ impl Reader {
         [first, last]: [Place; 2],
         value: Value,
     ) {
+        self.anonymous.note(self.role(question, is_on_asked_side), [first.offset, last.offset]);
         let is_request_of_a_reply =
             !is_on_asked_side && self.kind.requests.is_some_and(|it| it != question.side);
         let since = match self.division {
@@ -286,6 +302,12 @@ impl Reader {
             })?;
         }
         self.lines.settle(u64::MAX, asked, values)?;
+        let role = self.role(question, true);
+        // What has expired stands for any value, and for none.
+        if let Some(since) = self.anonymous.finish(role).filter(|_| !self.kind.lacks_start) {
+            let since = self.kind.requests.map_or(InstructionCount(0), |_| since);
+            self.carried.insert(Value::NONE, since);
+        }
         Ok(self.carried.into_iter().map(|(value, since)| (since, value)).collect())
     }
 
@@ -293,6 +315,7 @@ impl Reader {
         let Lines { waiting, matches, .. } = &self.lines;
         size_of::<Reader>()
             + self.streams.iter().map(Stream::held_bytes).sum::<usize>()
+            + self.anonymous.held_bytes()
             + self.carried.len() * CARRIED_BYTES
             + waiting.len() * size_of::<(EventNumber, [u64; 2])>()
             + size_of_val(&matches[..])

@@ -13,7 +13,8 @@ pub const BETWEEN_ALTERNATIVES: &str = " or ";
 pub const EXPIRED_VALUES: &str = "(expired)";
 /// Stands for the value of a match whose ends cannot be told, which may be any.
 pub const UNKNOWN_VALUE: &str = "(unknown)";
-const NO_MATCH: &str = "(no match)";
+/// Stands for having no value, as a request that lacks the field does.
+pub const NO_MATCH: &str = "(no match)";
 /// With more alternatives than this, an event is counted under each, in a group such as `ann or ...`.
 const NAMED_TOGETHER_MAX: usize = 4;
 /// Bytes that could be those of more customers than this could be anybody's.
@@ -40,6 +41,8 @@ pub(crate) struct Customers {
     names: Vec<Rc<str>>,
     /// One of the names stands for any, or is cut, or some are left out.
     is_open: bool,
+    /// The bytes could also belong to a message that names no customer.
+    may_be_nobody: bool,
 }
 
 /// Holds each value and each list once, within a budget of memory.
@@ -68,18 +71,20 @@ impl Customers {
     /// `None` if both are surely one customer.
     pub(crate) fn leak_to(&self, other: &Customers) -> Option<LeakKind> {
         let shares_a_name = self.names.iter().any(|name| other.names.contains(name));
+        let may_be_unnamed = self.may_be_nobody || other.may_be_nobody;
         match (self.names.len(), other.names.len()) {
             (0, _) | (_, 0) => Some(LeakKind::Unnamed),
             _ if self.is_open || other.is_open => Some(LeakKind::Possible),
-            _ if !shares_a_name => Some(LeakKind::Certain),
-            (1, 1) => None,
+            _ if !shares_a_name && !may_be_unnamed => Some(LeakKind::Certain),
+            (1, 1) if shares_a_name => may_be_unnamed.then_some(LeakKind::Unnamed),
             _ => Some(LeakKind::Possible),
         }
     }
 
     pub(crate) fn add_names(&self, all: &mut BTreeSet<String>) {
-        for name in &self.names {
-            if !all.contains(&**name) {
+        let nobody = (self.may_be_nobody && !self.names.is_empty()).then_some(NO_MATCH);
+        for name in self.names.iter().map(|name| &**name).chain(nobody) {
+            if !all.contains(name) {
                 all.insert(if all.len() > CUSTOMERS_MAX { "...".into() } else { name.to_string() });
             }
         }
@@ -89,6 +94,7 @@ impl Customers {
 impl Value {
     pub(super) const EXPIRED: Value = Value(0);
     const UNKNOWN: Value = Value(1);
+    pub(super) const NONE: Value = Value(2);
 
     fn could_be_any(self) -> bool {
         self <= Value::UNKNOWN
@@ -98,7 +104,7 @@ impl Value {
 impl Values {
     pub(super) fn new(held_bytes_max: u64) -> Values {
         Values {
-            texts: vec![EXPIRED_VALUES.into(), UNKNOWN_VALUE.into()],
+            texts: vec![EXPIRED_VALUES.into(), UNKNOWN_VALUE.into(), NO_MATCH.into()],
             by_text: HashMap::new(),
             lists: vec![Rc::from([])],
             by_list: HashMap::from([(Rc::from([]), 0)]),
@@ -159,7 +165,7 @@ impl Values {
             return true;
         }
         let of_many = wanted.strip_suffix(OR_OTHERS);
-        let names_a_group = wanted.contains(BETWEEN_ALTERNATIVES) || wanted == NO_MATCH;
+        let names_a_group = wanted.contains(BETWEEN_ALTERNATIVES);
         let fits = |&value: &Value| {
             *self.texts[value.0 as usize] == *of_many.unwrap_or(wanted)
                 || (value.could_be_any() && !names_a_group)
@@ -202,13 +208,14 @@ impl Values {
 
     pub(super) fn customers(&self, alternatives: Alternatives) -> Customers {
         let listed = self.of(alternatives.first(CUSTOMERS_MAX));
-        let mut names = Vec::from_iter(listed.iter().map(|it| self.texts[it.0 as usize].clone()));
+        let named = listed.iter().filter(|&&value| value != Value::NONE);
+        let mut names = Vec::from_iter(named.map(|it| self.texts[it.0 as usize].clone()));
         if listed.len() < alternatives.count() {
             names.push("...".into());
         }
         let is_open = listed.iter().any(|value| value.could_be_any())
             || names.iter().any(|name| name.ends_with("..."));
-        Customers { names, is_open }
+        Customers { names, is_open, may_be_nobody: listed.contains(&Value::NONE) }
     }
 
     fn of(&self, Alternatives { list, count }: Alternatives) -> &[Value] {
@@ -218,7 +225,8 @@ impl Values {
     fn name(&self, alternatives: Alternatives) -> String {
         let values = self.of(alternatives).iter();
         let mut names = Vec::from_iter(values.map(|value| &*self.texts[value.0 as usize]));
-        names.sort_unstable_by_key(|&name| ([EXPIRED_VALUES, UNKNOWN_VALUE].contains(&name), name));
+        let stand_ins = [EXPIRED_VALUES, NO_MATCH, UNKNOWN_VALUE];
+        names.sort_unstable_by_key(|&name| (stand_ins.contains(&name), name));
         if names.is_empty() { NO_MATCH.into() } else { names.join(BETWEEN_ALTERNATIVES) }
     }
 }

@@ -108,6 +108,16 @@ fn a_framing_tells_apart_the_customers_within_one_event() {
 }
 
 #[test]
+fn a_request_without_the_field_makes_no_leak_certain_and_hides_none() {
+    let scene = |reader| {
+        let texts = [(0, "to=ann card=1111\n"), (1, "to=bob\n"), (reader, "ping\n")];
+        Scene::new(texts.into_iter().chain([(reader, ">LEAK\n")])).flow("1111", "LEAK")
+    };
+    assert_eq!(scene(1).leaks(question(None)).0, ["Possible ann:1111 (no match)|bob:LEAK"]);
+    assert_eq!(scene(0).leaks(question(None)), (vec![], 1));
+}
+
+#[test]
 fn the_end_of_a_secret_leaks_though_packets_split_it() {
     let texts = [(0, "to=ann card=12"), (1, "to=bob\n"), (0, "89\n"), (0, ">ok\n"), (1, ">LEAK\n")];
     assert_eq!(
