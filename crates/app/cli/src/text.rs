@@ -6,15 +6,14 @@ use anyhow::anyhow;
 use contrail_machine::Event;
 use contrail_query::{Grain, Range, Selector, Term};
 use contrail_recording::{Needle, Recording, Side, occurrences};
-use contrail_views::split_texts;
+use contrail_views::{split_texts, unescaped};
 
 use crate::{exit::bad_input, listing::check_room};
 
 /// Each is a term of the query. Neighbours that have the text at the same offset share one.
 const PLACES_MAX: usize = 4096;
 
-/// Bytes, written with the escapes that the commands print: `\n`, `\r`, `\t`, `\\` and `\x1b`.
-/// Any other backslash stands for itself, as it does in the web page.
+/// Bytes, written with [escapes](unescaped).
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Text(pub(crate) Vec<u8>);
 
@@ -22,21 +21,7 @@ impl FromStr for Text {
     type Err = &'static str;
 
     fn from_str(written: &str) -> Result<Text, Self::Err> {
-        let (mut rest, mut bytes) = (written.as_bytes(), Vec::new());
-        while let [first, ..] = *rest {
-            let (byte, len) = match *rest {
-                [b'\\', b'n', ..] => (b'\n', 2),
-                [b'\\', b'r', ..] => (b'\r', 2),
-                [b'\\', b't', ..] => (b'\t', 2),
-                [b'\\', b'\\', ..] => (b'\\', 2),
-                [b'\\', b'x', high, low, ..] => {
-                    hex::decode([high, low]).map_or((first, 1), |decoded| (decoded[0], 4))
-                }
-                _ => (first, 1),
-            };
-            bytes.push(byte);
-            rest = &rest[len..];
-        }
+        let bytes = unescaped(written);
         if bytes.is_empty() { Err("the text is empty") } else { Ok(Text(bytes)) }
     }
 }

@@ -9,6 +9,7 @@ mod asked;
 mod framed;
 mod http;
 mod lines;
+mod names;
 mod scanner;
 mod stream;
 #[cfg(test)]
@@ -28,11 +29,11 @@ use contrail_recording::{
 
 use self::asked::Asked;
 pub use self::framed::Framing;
+pub use self::names::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, NO_MATCH, UNKNOWN_VALUE};
 use self::stream::Division;
 use self::unframed::Carried;
 pub(crate) use self::values::Customers;
 use self::values::Values;
-pub use self::values::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, NO_MATCH, UNKNOWN_VALUE};
 use crate::peers::is_on_a_connection;
 use crate::sieve::Tally;
 use crate::{EVENTS_PER_CLOCK_READING, Marked, Sifting, VIEW_BYTES_MAX};
@@ -82,7 +83,7 @@ impl Fields {
         expression: &Expression,
         sifting: &Sifting,
     ) -> Result<Option<Fields>, Error> {
-        let asked = Asked::new(sifting.within.clone());
+        let asked = Asked::new(sifting.within.as_deref());
         Fields::assign((recording, side), events, marks, expression, sifting, asked)
     }
 
@@ -157,7 +158,7 @@ impl Fields {
 
     /// The groups of the events that were counted, by name.
     pub(crate) fn into_groups(self) -> HashMap<String, Tally> {
-        self.values.groups(self.asked.tallies, self.asked.within.as_deref())
+        self.values.groups(self.asked.tallies, self.asked.within.as_ref())
     }
 }
 

@@ -8,6 +8,7 @@
 mod columns;
 mod decisions;
 mod ends;
+mod escapes;
 mod excerpt;
 mod fields;
 mod involved;
@@ -30,6 +31,7 @@ use contrail_query::sets::{Block, Malformed};
 
 pub use decisions::{DecisionReader, Locator, fills_the_list, look_up_code};
 pub use ends::Ends;
+pub use escapes::unescaped;
 pub use excerpt::event;
 pub use fields::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, Framing, NO_MATCH, UNKNOWN_VALUE};
 pub use involved::{Involved, Marked, Sifting};

@@ -5,13 +5,13 @@ use std::collections::HashMap;
 use contrail_machine::EventNumber;
 use contrail_recording::Error;
 
+use super::names::Wanted;
 use super::values::{Alternatives, Values};
 use crate::sieve::Tally;
 
 #[derive(Default)]
 pub(super) struct Asked {
-    /// Only the group or value of this name is wanted.
-    pub(super) within: Option<String>,
+    pub(super) within: Option<Wanted>,
     /// In order.
     blocks: Vec<Block>,
     /// Of the events that are decided, and within.
@@ -29,8 +29,8 @@ struct Block {
 }
 
 impl Asked {
-    pub(super) fn new(within: Option<String>) -> Asked {
-        Asked { within, ..Asked::default() }
+    pub(super) fn new(within: Option<&str>) -> Asked {
+        Asked { within: within.map(Wanted::new), ..Asked::default() }
     }
 
     pub(super) fn keeping_parts() -> Asked {

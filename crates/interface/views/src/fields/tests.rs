@@ -361,12 +361,39 @@ fn each_of_thousands_of_values_is_named_and_lists_the_replies_that_it_could_have
 }
 
 #[test]
+fn each_value_has_a_group_of_its_own_and_is_found_as_it_is_typed() {
+    let long = ["a", "b"].map(|last| "é".repeat(110) + last);
+    let as_they_are = ["लक्ष्मी", "สมศักดิ์", "Jose\u{301}", "O'Neil", "Smith", "Sons"];
+    let escaped = [r"CORP\ann", r"CORP\nancy", "Smith or Sons", "tab\there", &long[0], &long[1]];
+    let like_groups = ["(no match)", "(expired)", "(others)", "ann or ..."];
+    let all = [&as_they_are[..], &escaped, &like_groups].concat();
+    let texts = all.iter().flat_map(|value| [format!("to={value}\n"), ">1\n".into()]);
+    let talk = Talk::new(texts).with_field("to=(.*)").framed(Preset::Lines);
+    let replies = talk.positions(Side::Outputs);
+    let listed = |within: &str| {
+        let found = talk.sift(Side::Outputs, replies.clone(), Some(within)).listed;
+        Vec::from_iter(found.iter().map(|it| it.event.number.0))
+    };
+    let groups = talk.sift(Side::Outputs, replies.clone(), None).groups;
+    assert_eq!(groups.len(), all.len());
+    for (value, EventGroup { name, first, .. }) in all.iter().zip(&groups) {
+        assert_eq!(name == value, as_they_are.contains(value), "{name}");
+        assert!(!name.contains(BETWEEN_ALTERNATIVES), "{name}");
+        assert_eq!(listed(name), [first.0], "{name}");
+        let own = (!like_groups.contains(value)).then_some(first.0);
+        assert_eq!(listed(value), own.as_slice(), "{value}");
+    }
+    assert_eq!(listed(r"tab\x09here"), listed("tab\there"));
+}
+
+#[test]
 fn a_value_that_has_expired_could_be_any() {
     let mut values = Values::new(u64::MAX);
     let ann = values.value(Some(b"ann")).unwrap();
     let alternatives = values.list(&[values::Value::EXPIRED, ann]).unwrap();
-    assert!(values.is_within(alternatives, "bob"));
-    let groups = values.groups(HashMap::from([(alternatives, Tally::default())]), Some("bob"));
+    let bob = names::Wanted::new("bob");
+    assert!(values.is_within(alternatives, &bob));
+    let groups = values.groups(HashMap::from([(alternatives, Tally::default())]), Some(&bob));
     assert_eq!(Vec::from_iter(groups.keys()), ["ann or (expired)"]);
 }
 

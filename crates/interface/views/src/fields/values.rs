@@ -6,22 +6,15 @@ use std::rc::Rc;
 use contrail_api::LeakKind;
 use contrail_recording::Error;
 
+use super::names::{
+    BETWEEN_ALTERNATIVES, EXPIRED_VALUES, NO_MATCH, OR_OTHERS, UNKNOWN_VALUE, Wanted, name_of,
+};
 use crate::sieve::Tally;
 
-pub const BETWEEN_ALTERNATIVES: &str = " or ";
-/// Stands for the values in a part of the run that has expired, which may be any.
-pub const EXPIRED_VALUES: &str = "(expired)";
-/// Stands for the value of a match whose ends cannot be told, which may be any.
-pub const UNKNOWN_VALUE: &str = "(unknown)";
-/// Stands for having no value, as a request that lacks the field does.
-pub const NO_MATCH: &str = "(no match)";
 /// With more alternatives than this, an event is counted under each, in a group such as `ann or ...`.
 const NAMED_TOGETHER_MAX: usize = 4;
 /// Bytes that could be those of more customers than this could be anybody's.
 const CUSTOMERS_MAX: usize = 16;
-const OR_OTHERS: &str = " or ...";
-/// A longer value is cut, and then ends with `...`.
-const VALUE_BYTES_MAX: usize = 200;
 /// About what an entry takes in a hash table and a list, beside its own contents.
 pub(super) const ENTRY_BYTES: usize = 64;
 
@@ -39,7 +32,7 @@ pub(super) struct Alternatives {
 #[derive(Debug, Default)]
 pub(crate) struct Customers {
     names: Vec<Rc<str>>,
-    /// One of the names stands for any, or is cut, or some are left out.
+    /// One of the names stands for any, or some are left out.
     is_open: bool,
     /// The bytes could also belong to a message that names no customer.
     may_be_nobody: bool,
@@ -126,7 +119,7 @@ impl Values {
     }
 
     pub(super) fn value(&mut self, bytes: Option<&[u8]>) -> Result<Value, Error> {
-        let Some(text) = bytes.map(printable) else { return Ok(Value::UNKNOWN) };
+        let Some(text) = bytes.map(name_of) else { return Ok(Value::UNKNOWN) };
         if let Some(&known) = self.by_text.get(text.as_str()) {
             return Ok(known);
         }
@@ -158,29 +151,27 @@ impl Values {
     }
 
     /// Whether `wanted` is one of the alternatives, or the name of their group. It must be the same in every call.
-    pub(super) fn is_within(&mut self, alternatives: Alternatives, wanted: &str) -> bool {
+    pub(super) fn is_within(&mut self, alternatives: Alternatives, wanted: &Wanted) -> bool {
         let Alternatives { list, count } = alternatives;
         let is_named_together = count as usize <= NAMED_TOGETHER_MAX;
-        if is_named_together && self.name(alternatives) == wanted {
+        if is_named_together && self.name(alternatives) == wanted.typed {
             return true;
         }
-        let of_many = wanted.strip_suffix(OR_OTHERS);
-        let names_a_group = wanted.contains(BETWEEN_ALTERNATIVES);
         let fits = |&value: &Value| {
-            *self.texts[value.0 as usize] == *of_many.unwrap_or(wanted)
-                || (value.could_be_any() && !names_a_group)
+            wanted.is_value(&self.texts[value.0 as usize])
+                || (value.could_be_any() && !wanted.is_group(|it| self.by_text.contains_key(it)))
         };
         let find = || self.lists[list as usize].iter().position(fits);
         let place = *self.wanted_places.entry(list).or_insert_with(find);
         place.is_some_and(|place| place < count as usize)
-            && !(is_named_together && of_many.is_some())
+            && !(is_named_together && wanted.is_one_of_many)
     }
 
     /// Of the groups such as `ann or ...`, only those that are `within` the wanted one are made.
     pub(super) fn groups(
         &self,
         tallies: HashMap<Alternatives, Tally>,
-        within: Option<&str>,
+        within: Option<&Wanted>,
     ) -> HashMap<String, Tally> {
         let mut groups = HashMap::<String, Tally>::new();
         let (mut many, few): (Vec<_>, Vec<_>) =
@@ -188,7 +179,6 @@ impl Values {
         for (alternatives, tally) in few {
             groups.entry(self.name(alternatives)).or_default().add(tally);
         }
-        let wanted = within.map(|name| name.strip_suffix(OR_OTHERS).unwrap_or(name));
         many.sort_unstable_by_key(|&(alternatives, _)| std::cmp::Reverse(alternatives));
         for of_one_list in many.chunk_by(|(one, _), (other, _)| one.list == other.list) {
             // A value counts the events of every part of the list that is long enough to hold it.
@@ -198,7 +188,7 @@ impl Values {
                     total.add(*tally);
                 }
                 let text = &*self.texts[value.0 as usize];
-                if wanted.is_none_or(|wanted| wanted == text || value.could_be_any()) {
+                if within.is_none_or(|wanted| wanted.is_value(text) || value.could_be_any()) {
                     groups.entry(format!("{text}{OR_OTHERS}")).or_default().add(total);
                 }
             }
@@ -210,11 +200,9 @@ impl Values {
         let listed = self.of(alternatives.first(CUSTOMERS_MAX));
         let named = listed.iter().filter(|&&value| value != Value::NONE);
         let mut names = Vec::from_iter(named.map(|it| self.texts[it.0 as usize].clone()));
-        if listed.len() < alternatives.count() {
-            names.push("...".into());
-        }
-        let is_open = listed.iter().any(|value| value.could_be_any())
-            || names.iter().any(|name| name.ends_with("..."));
+        let is_cut = listed.len() < alternatives.count();
+        names.extend(is_cut.then(|| "...".into()));
+        let is_open = is_cut || listed.iter().any(|value| value.could_be_any());
         Customers { names, is_open, may_be_nobody: listed.contains(&Value::NONE) }
     }
 
@@ -229,21 +217,4 @@ impl Values {
         names.sort_unstable_by_key(|&name| (stand_ins.contains(&name), name));
         if names.is_empty() { NO_MATCH.into() } else { names.join(BETWEEN_ALTERNATIVES) }
     }
-}
-
-fn printable(value: &[u8]) -> String {
-    let shown = &value[..value.len().min(VALUE_BYTES_MAX)];
-    let mut text = String::new();
-    // A guest's bytes must not be able to steer a terminal, or to reorder the text around them.
-    for chunk in shown.utf8_chunks() {
-        for character in chunk.valid().chars() {
-            match character {
-                '"' | '\'' => text.push(character),
-                _ => text.extend(character.escape_debug()),
-            }
-        }
-        text.extend(chunk.invalid().escape_ascii().map(char::from));
-    }
-    let ending = if shown.len() < value.len() { "..." } else { "" };
-    if text.is_empty() { "(empty)".into() } else { text + ending }
 }

@@ -118,6 +118,15 @@ fn a_request_without_the_field_makes_no_leak_certain_and_hides_none() {
 }
 
 #[test]
+fn customers_whose_long_names_begin_alike_are_told_apart() {
+    let [ann, bob] = ["ann", "bob"].map(|name| format!("to={}{name}", "x".repeat(200)));
+    let texts = [(0, format!("{ann} card=1111\n")), (1, format!("{bob}\n"))];
+    let scene = Scene::new(texts.into_iter().chain([(0, ">OWN\n".into()), (1, ">LEAK\n".into())]));
+    let (leaks, _) = scene.flow("1111", "OWN").flow("1111", "LEAK").leaks(question(None));
+    assert!(matches!(&leaks[..], [leak] if leak.starts_with("Certain") && leak.ends_with("LEAK")));
+}
+
+#[test]
 fn the_end_of_a_secret_leaks_though_packets_split_it() {
     let texts = [(0, "to=ann card=12"), (1, "to=bob\n"), (0, "89\n"), (0, ">ok\n"), (1, ">LEAK\n")];
     assert_eq!(
