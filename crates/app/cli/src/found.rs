@@ -106,7 +106,7 @@ pub(crate) fn totals(involved: &Involved) -> Value {
         "events": events, "bytes": bytes, "channels": channels,
         "first_time": first_time, "last_time": last_time,
         "nearly_all": nearly_all, "matching": matching, "unknown_peers": involved.unknown_peers,
-        "groups": Vec::from_iter(groups.iter().map(group)),
+        "groups": Vec::from_iter(groups.iter().map(group)), "further_groups": involved.further_groups,
     })
 }
 

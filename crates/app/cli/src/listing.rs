@@ -10,6 +10,7 @@ use serde::{Serialize, ser::SerializeMap};
 
 use crate::{exit::bad_input, help, local, output, text::Text, values, words};
 
+const LISTED_BY_DEFAULT: usize = 20;
 /// How much of one event a person sees without `--all`.
 const LINES_MAX: usize = 6;
 /// The most that showing an event takes, for each of its bytes. It is held twice, and then as hex or
@@ -93,9 +94,9 @@ pub(crate) struct Sift {
 #[derive(Debug, Default, clap::Args)]
 #[command(next_help_heading = help::OUTPUT)]
 pub(crate) struct Style {
-    /// List at most this many
-    #[arg(long, value_name = "N", default_value_t = 20)]
-    limit: usize,
+    /// List at most this many [default: 20, but --json has every group]
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
     /// List everything, and show each event in full
     #[arg(long, conflicts_with = "limit")]
     all: bool,
@@ -166,8 +167,12 @@ impl Sift {
             order: self.sort.unwrap_or_default(),
             within: self.within.clone(),
             limit: style.limit(),
-            // Their values are counted.
-            lists_every_group: self.field.is_some() && !style.json,
+            // The text counts the values of a field.
+            lists_every_group: if style.json {
+                style.limit.is_none()
+            } else {
+                self.field.is_some()
+            },
             folds_program_files: !style.all && !style.json,
             event_bytes_max: Some(room),
             ..Sifting::default()
@@ -219,7 +224,7 @@ impl Style {
     }
 
     pub(crate) fn limit(&self) -> usize {
-        if self.all { usize::MAX } else { self.limit }
+        if self.all { usize::MAX } else { self.limit.unwrap_or(LISTED_BY_DEFAULT) }
     }
 
     /// A heading and the bytes, each line with its newline.

@@ -74,6 +74,24 @@ fn an_answer_is_grouped_and_filtered_by_peer() {
 }
 
 #[test]
+fn the_json_has_every_group_or_counts_those_that_a_limit_leaves_out() {
+    let mut system = System::with_services(1);
+    let feed = system.accept(0, "198.51.100.7:5000");
+    for number in 1..=30 {
+        let client = system.accept(0, &format!("192.0.2.{number}:4000"));
+        quote(&mut system, feed, client);
+    }
+    let folder = recorded(&system);
+    for question in ["--group peer", "--group peer --across --outside 0.0.0.0/0"] {
+        for (limit, listed, further) in [("", 31, 0), ("--limit 20", 20, 11)] {
+            let outputs = folder.json(&format!("{POISONED} {question} {limit}"))["outputs"].take();
+            assert_eq!(outputs["groups"].as_array().unwrap().len(), listed, "{question} {limit}");
+            assert_eq!(outputs["further_groups"], further, "{question} {limit}");
+        }
+    }
+}
+
+#[test]
 fn a_reply_gets_every_value_that_its_connection_has_carried() {
     let folder = shop_whose_greetings_end_with("\n");
     let field = "--field '^customer: (.*)' --ignore-case --peer 0.0.0.0/0";
