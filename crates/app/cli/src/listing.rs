@@ -352,7 +352,7 @@ pub(crate) fn say_if_without_peers(
     recording: &Recording,
     name: Option<&str>,
 ) -> anyhow::Result<()> {
-    if filter.peers.is_some() && !Legend::new(recording).speaks_protocol()? {
+    if filter.peers.is_some() && Legend::new(recording).has_no_connections()? {
         say!(
             "--peer matches nothing in {}, whose guest has channels without network addresses. \
              Use --channel instead.",

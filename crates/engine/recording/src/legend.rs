@@ -136,17 +136,24 @@ impl Legend {
 
     /// Whether the run announces its connections at all.
     pub fn speaks_protocol(&mut self) -> Result<bool, Error> {
-        // The greeting is the run's first output, and may have expired.
+        // The greeting is the run's first output. If that has expired, a quiet run's kept part may have
+        // no notice either, but the program still holds the greeting's text.
         if self.speaks_protocol.is_none() && self.recording.start().outputs > 0 {
             let control = Range::only(CONTROL_CHANNEL.0.into());
             let mut inputs = self.recording.outlines(Side::Inputs);
-            self.speaks_protocol = Some(inputs.any(|block| block.may_hold(control)));
+            let has_notices = inputs.any(|block| block.may_hold(control));
+            self.speaks_protocol = Some(has_notices || holds_a_greeting(self.recording.elf()));
         } else if self.speaks_protocol.is_none() {
             let first = Range::only(0);
             let first = on_channel(&self.recording, Side::Outputs, CONTROL_CHANNEL, first).next();
             self.speaks_protocol = Some(first.transpose()?.is_some());
         }
         Ok(self.speaks_protocol == Some(true))
+    }
+
+    /// Whether the run is known to announce no connection. That takes its first output.
+    pub fn has_no_connections(&mut self) -> Result<bool, Error> {
+        Ok(self.recording.start().outputs == 0 && !self.speaks_protocol()?)
     }
 
     fn announcement(&mut self, side: Side, event: &Event) -> Result<Option<&Announcement>, Error> {
@@ -195,6 +202,12 @@ impl Legend {
         }
         Ok(self.lines.as_ref().and_then(|(_, lines)| lines.get(&event.number.0).copied()))
     }
+}
+
+fn holds_a_greeting(elf: &[u8]) -> bool {
+    const START: &[u8] = b"start ";
+    memchr::memmem::find_iter(elf, START)
+        .any(|offset| matches!(elf[offset + START.len()..], [b'1'..=b'9', b'\n', ..]))
 }
 
 fn on_channel(recording: &Recording, side: Side, channel: Channel, events: Range) -> crate::Events {

@@ -135,11 +135,10 @@ impl<'a, S: Site> Judge<'a, S> {
             return Ok(known);
         }
         let recording = self.scope.open(self.site, service)?;
-        // Only its first output tells, which may be yet to come, or have expired.
+        // Only its first output tells, which may be yet to come.
         let outputs = self.scope.services[service].event_limit(Side::Outputs);
-        let is_unknown =
-            recording.facts().outputs.min(outputs) == 0 || recording.start().outputs > 0;
-        let has_addresses = is_unknown || Legend::new(&recording).speaks_protocol()?;
+        let is_unknown = recording.facts().outputs.min(outputs) == 0;
+        let has_addresses = is_unknown || !Legend::new(&recording).has_no_connections()?;
         Ok(*self.has_addresses[service].insert(has_addresses))
     }
 }

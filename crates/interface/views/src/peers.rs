@@ -4,6 +4,9 @@ use contrail_machine::Event;
 use contrail_query::{Peers, Selector};
 use contrail_recording::{ARGUMENTS_CHANNEL, Error, Hit, Legend, Needle, Recording, Side};
 
+/// The channels that connections may have. The standard streams come before them.
+const CONNECTIONS: std::ops::Range<u32> = 3..ARGUMENTS_CHANNEL.0;
+
 /// What an event must hold, and whom it must have come from or gone to.
 #[derive(Clone, Debug, Default)]
 pub struct EventFilter {
@@ -35,7 +38,9 @@ pub(crate) fn fit(
     event: &Event,
 ) -> Result<Fit, Error> {
     let Some(connection) = legend.connection(side, event)? else {
-        let has_expired = recording.start().inputs > 0 && is_on_a_connection(legend, event)?;
+        let has_expired = recording.start().inputs > 0
+            && CONNECTIONS.contains(&event.channel.0)
+            && !legend.has_no_connections()?;
         let is_unknown = has_expired || legend.opening(side, event)?.is_some();
         return Ok(if is_unknown { Fit::UnknownPeer } else { Fit::No });
     };
@@ -44,9 +49,7 @@ pub(crate) fn fit(
 
 /// This does not need the connection's opening.
 pub(crate) fn is_on_a_connection(legend: &mut Legend, event: &Event) -> Result<bool, Error> {
-    const STANDARD_STREAMS: u32 = 3;
-    Ok((STANDARD_STREAMS..ARGUMENTS_CHANNEL.0).contains(&event.channel.0)
-        && legend.speaks_protocol()?)
+    Ok(CONNECTIONS.contains(&event.channel.0) && legend.speaks_protocol()?)
 }
 
 impl EventFilter {

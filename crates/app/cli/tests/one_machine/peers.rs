@@ -8,7 +8,7 @@ use contrail_recording::{
     Needle, Options, Recording, RetentionOrder, Saving, Side, TrafficReader, create_folder,
     record_and_save,
 };
-use contrail_testkit::{Mixing, Route, Socket, System};
+use contrail_testkit::{Guest, Mixing, Route, Socket, System};
 use contrail_views::EventFilter;
 use serde_json::Value;
 
@@ -242,8 +242,11 @@ fn shop_with_an_expired_start() -> Folder {
     let [feed, bob] = ["198.51.100.7:5000", "192.0.2.2:4000"].map(|peer| system.accept(0, peer));
     system.receive(bob, b"Customer: bob\n", TO_LOG);
     [ann, bob].into_iter().for_each(|client| quote(&mut system, feed, client));
+    recorded_without_its_start(&system.guests()[0])
+}
 
-    let (folder, guest) = (Folder::new(), system.guests().remove(0));
+fn recorded_without_its_start(guest: &Guest) -> Folder {
+    let folder = Folder::new();
     let (saving, saved) = (Saving::continuous(Box::new(|_| {})), InstructionCount(u64::MAX));
     let (keep_from, key_period) = (InstructionCount(3000), Default::default());
     saving.retention.set(Some(RetentionOrder { keep_from, saved, key_period }));
@@ -303,4 +306,21 @@ fn a_reply_on_a_connection_whose_start_has_expired_could_be_anybodys() {
         let within = groups(&folder, &format!("{field} --within ann"));
         assert_eq!(within, ["2 bob or (expired)", "1 (expired)"]);
     }
+}
+
+#[test]
+fn a_lasting_connection_stays_one_though_every_notice_has_expired() {
+    let mut system = System::with_services(1);
+    let proxy = system.accept(0, "192.0.2.1:4000");
+    (0..500).for_each(|_| system.receive(proxy, b".", TO_LOG));
+    system.receive(proxy, b"9999 as for to=bob\n", Route::to(proxy));
+    let mut guest = system.guests().remove(0);
+    let folder = recorded_without_its_start(&guest);
+    for command in [POISONED, "contrail events rec --outputs --contains 9999"] {
+        folder.fails(&format!("{command} --peer 192.0.2.1"), 1, &["the peer of 1 further event"]);
+    }
+    // As in every program that the kit has built.
+    guest.elf.extend(b"start 4\n");
+    let folder = recorded_without_its_start(&guest);
+    assert_eq!(groups(&folder, r"--field 'to=(\w+)'"), ["1 bob or (expired)"]);
 }
