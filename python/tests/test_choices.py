@@ -238,3 +238,25 @@ def test_a_fresh_length_is_named_at_once_so_that_the_cluster_keeps_it(serve: Ser
 
     contrail.Client([serve(script)], "token").recording("shop")
     assert f"/v1/recordings/{'b' * 64}" in paths
+
+
+def test_a_search_by_name_is_incomplete_while_a_later_run_has_saved_nothing(serve: Serve) -> None:
+    def till(later_run_started: int, window: dict[str, str]) -> contrail.Recording:
+        saved = claim("a", "till", "alice") | {"started_unix_milliseconds": 5}
+        newcomer = {"name": "till", "started": str(later_run_started), "over_by": None}
+        replies = {
+            "recordings": {"recordings": [saved], "newcomers": [newcomer]},
+            "events": {"events": []},
+            "window": window,
+        }
+        node = serve(lambda path: (200, replies.get(path.rpartition("/")[2], {})))
+        return contrail.Client([node], "token").recording("till")
+
+    assert not list(till(4_000_000, {}).search("POISON"))
+    with pytest.warns(UserWarning, match="a later run"):
+        replaced, earlier = till(6_000_000, {}), till(6_000_000, {"to": "5999999"})
+    with pytest.raises(contrail.ContrailError, match="a later run") as raised:
+        list(replaced.search("POISON"))
+    assert raised.value.code == "incomplete_search"
+    assert not list(replaced.search("POISON", partial=True))
+    assert not list(earlier.search("POISON", until=5_999_999))

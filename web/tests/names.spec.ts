@@ -149,3 +149,26 @@ test("a search that is repeated finds what has arrived since", async ({
   await search(page, { text: "parcel P7 " });
   await expect(region(page, "Coverage")).toContainText("4 events in all of 3 recordings");
 });
+
+test("a run says that a later one of its name has saved nothing", async ({
+  page,
+  cluster,
+  folder,
+}) => {
+  const headers = { authorization: `Bearer ${cluster.token}` };
+  const send = async (method: string, route: string, data?: object) => {
+    const url = `${cluster.urls[0]}/v1/${route}`;
+    return (await firstReply(() => page.request.fetch(url, { method, headers, data }))).json();
+  };
+  await cluster.contrail("upload", await recordEcho(folder, 7), "--name", "restarted");
+  await page.goto(`${cluster.urls[0]}/#/recordings/restarted`);
+  await signIn(page, cluster.token);
+  await expect(region(page, "Events")).toContainText("parcel P0 ");
+  const note = page.getByText("A later run of this name has begun");
+  await expect(note).toBeHidden();
+
+  await send("POST", `uploads?started_unix_milliseconds=${Date.now()}`, { name: "restarted" });
+  await search(page, { text: "POISON" });
+  await expect(note).toBeVisible();
+  await cluster.contrail("recordings", "dismiss", "restarted");
+});

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 from contrail.answer import Answer
 from contrail.flow import Flow
 from contrail.leaks import LeakOptions, leak_question
-from contrail.recording import Recording
+from contrail.recording import LATER_RUN, Recording
 from contrail.search import (
     Moment,
     Search,
@@ -31,6 +31,7 @@ from contrail.watch import Watch
 
 SHORT_ID = "[0-9a-f]{6,63}"
 PAGES_AT_ONCE = 512
+END_OF_TIME = 2**64 - 1
 
 
 class Client:
@@ -58,9 +59,11 @@ class Client:
     def recording(self, wanted: str) -> Recording:
         """The one recording that has `wanted` as its ID, its name, or the start of its ID."""
         if re.fullmatch("[0-9a-f]{64}", wanted):
-            found = [self._transport.call("GET", f"/v1/recordings/{wanted}")]
+            found, newcomers = [self._transport.call("GET", f"/v1/recordings/{wanted}")], []
         else:
-            found = self._claims_that_fit(wanted)
+            page = self._transport.call("GET", "/v1/recordings", params={"of": wanted})
+            found = self._claims_that_fit(wanted, page["recordings"])
+            newcomers = page.get("newcomers", [])
         if not found:
             raise ContrailError("unknown_recording", f"no recording fits {wanted!r}")
         if len({claim["id"] for claim in found}) > 1:
@@ -69,7 +72,11 @@ class Client:
         if "fresh" in found[0]:
             # A fresh length is soon dropped, unless a request has named it.
             self._transport.call("GET", f"/v1/recordings/{found[0]['id']}")
-        return self._recording_of(found[0])
+        is_by_name = found[0]["name"] == wanted and not _requested_name(found[0])
+        later_runs = _later_runs(found[0], newcomers) if is_by_name else []
+        if later_runs:
+            warn_of_gap(f"{wanted} means the run before, since {LATER_RUN}.")
+        return self._recording_of(found[0], later_runs)
 
     def answer(self, query_id: str) -> Answer:
         """The answer to a query that was submitted earlier, from anywhere."""
@@ -124,19 +131,18 @@ class Client:
         listed = self._transport.call("GET", "/v1/watches")["watches"]
         return [Watch(self._transport, status) for status in listed]
 
-    def _recording_of(self, claim: dict[str, Any]) -> Recording:
+    def _recording_of(self, claim: dict[str, Any], later_runs: Sequence[range] = ()) -> Recording:
         kept_from = KeptFrom.in_json(claim.get("facts", {}))
-        return Recording(self._transport, claim["id"], claim["name"], kept_from)
+        return Recording(self._transport, claim["id"], claim["name"], kept_from, later_runs)
 
     def _claims(self, **params: str) -> list[dict[str, Any]]:
         page = self._transport.call("GET", "/v1/recordings", params=params)
         listed: list[dict[str, Any]] = page["recordings"]
         return listed
 
-    def _claims_that_fit(self, wanted: str) -> list[dict[str, Any]]:
+    def _claims_that_fit(self, wanted: str, listed: list[dict[str, Any]]) -> list[dict[str, Any]]:
         # A name means the save of the last few seconds.
         stem = wanted.rpartition("@")[0]
-        listed = self._claims(of=wanted)
         if stem:
             listed += [claim for claim in self._claims(of=stem) if claim not in listed]
         claims = [claim | claim.get("fresh", {}) for claim in listed]
@@ -175,6 +181,17 @@ def _whole(pages: Iterator[dict[str, Any]]) -> Iterator[dict[str, Any]]:
         raise ContrailError(code, "these were not searched:" + "".join(failures))
     if not has_searched:
         raise ContrailError("unknown_recording", "no recording fits, so nothing was searched")
+
+
+def _later_runs(claim: dict[str, Any], newcomers: list[dict[str, Any]]) -> list[range]:
+    """When each run that is to take the claim's name, and has saved nothing, may have had events."""
+    uploaded = 1000 * claim.get("uploaded_unix_seconds", 0)
+    started = 1_000_000 * claim.get("started_unix_milliseconds", uploaded)
+    return [
+        range(int(run["started"]), int(run.get("over_by") or END_OF_TIME) + 1)
+        for run in newcomers
+        if run.get("stands_for_others") or int(run["started"]) >= started
+    ]
 
 
 def _requested_name(claim: dict[str, Any]) -> str:

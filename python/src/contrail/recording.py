@@ -3,11 +3,11 @@
 import uuid
 import warnings
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import takewhile
 from operator import attrgetter
-from typing import Any, Unpack
+from typing import Any, TypeVar, Unpack
 
 from contrail.answer import Answer
 from contrail.flow import Flow
@@ -27,15 +27,26 @@ from contrail.search import (
     warn_of_gap,
     whole_unless,
 )
-from contrail.transport import Transport
+from contrail.transport import ContrailError, Transport
 from contrail.values import Event, Explanation, Grain, KeptFrom, Policy, Query, Side, Term
 
 SEARCHED_BYTES_MAX = 1024
 """The longest text that the API searches for."""
+LATER_RUN = "a later run of this name has begun, and has saved nothing yet"
+
+Found = TypeVar("Found")
 
 
 class Recording:
-    def __init__(self, transport: Transport, id: str, name: str, kept_from: KeptFrom | None = None):
+    def __init__(
+        self,
+        transport: Transport,
+        id: str,
+        name: str,
+        kept_from: KeptFrom | None = None,
+        later_runs: Sequence[range] = (),
+    ):
+        self._later_runs = later_runs
         self._transport = transport
         self._path = f"/v1/recordings/{id}"
         self.id = id
@@ -75,7 +86,8 @@ class Recording:
             warn_of_gap(f"{self.name}: {self.kept_from}")
         pages = pages_of(self._transport, f"{self._path}/events", params)
         pages = whole_unless(partial, pages)
-        return events_of_pages(warn_if_unsaved(self.name, page) for page in pages)
+        events = events_of_pages(warn_if_unsaved(self.name, page) for page in pages)
+        return events if partial else self._unless_a_later_run(events, since, until)
 
     def event(self, side: Side, number: int) -> Event:
         """The event, with all of its bytes."""
@@ -110,7 +122,8 @@ class Recording:
         ignore_case = options.get("ignore_case", False)
         matching = {"expression": secret, "ignore_case": ignore_case, "may_widen": True}
         status = self._submit({"query": query, "matching": matching})
-        return leaks_in(self._transport, status["id"], leak_question(secret, options))
+        leaks = leaks_in(self._transport, status["id"], leak_question(secret, options))
+        return self._unless_a_later_run(leaks)
 
     def influence(
         self,
@@ -223,6 +236,21 @@ class Recording:
 
     def _events(self, params: dict[str, Any]) -> Iterator[Event]:
         return events_of_pages(pages_of(self._transport, f"{self._path}/events", params))
+
+    def _unless_a_later_run(
+        self, found: Iterator[Found], since: Moment | None = None, until: Moment | None = None
+    ) -> Iterator[Found]:
+        """Raises in the end if the name also stands for a run of that time that has saved nothing."""
+        yield from found
+        if not self._later_runs:
+            return
+        params = time_parameters(since, until)
+        window = self._transport.call("GET", f"{self._path}/window", params=params)
+        first, last = window.get("from"), window.get("to")
+        for run in self._later_runs:
+            if int(first or 0) < run.stop and (last is None or int(last) >= run.start):
+                advice = "Look the name up again later, or give this run's ID."
+                raise ContrailError("incomplete_search", f"{LATER_RUN}. {advice}")
 
     def _around(self, event: Event, text: bytes) -> list[Event]:
         """Consecutive whole events of a channel that hold all occurrences which touch `event`."""

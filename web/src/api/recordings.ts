@@ -12,20 +12,33 @@ const describe = (id: string) => body(api.GET("/v1/recordings/{id}", { params: {
 
 export const mayGrow = ({ facts }: Recording) => facts.end === "cut_short";
 
-/** `earlier` is the length whose ID was given, if that has a past which the newest has dropped. */
-type Newest = Recording & { earlier?: Recording };
+const started = (run: Recording) =>
+  run.started_unix_milliseconds ?? 1000 * run.uploaded_unix_seconds;
+
+export type Newest = Recording & {
+  /** The length whose ID was given, if that has a past which the newest has dropped. */
+  earlier?: Recording;
+  /** Whether a later run of its name has begun, and has saved nothing. */
+  hasUnsavedSuccessor?: boolean;
+};
 
 /** Several runs may share an ID, and a name passes from run to run. Only a claim is always one run. */
 async function newestLength(id: string, claim?: string): Promise<Newest> {
   const named = claim ? undefined : await describe(id);
-  if (named && !mayGrow(named)) return named;
+  if (named && !mayGrow(named) && named.name !== id) return named;
   const list = await body(api.GET("/v1/recordings", { params: { query: { of: named?.name } } }));
   const newest = list.recordings.find((one) => one.claim === (claim || named?.claim)) ?? named;
   if (!newest)
     throw { code: "unknown_recording", message: "that run is not among those that you may read" };
   const length = { ...newest, ...newest.fresh };
   const hasMoved = named?.facts.kept_from?.instruction !== length.facts.kept_from?.instruction;
-  return { ...length, earlier: hasMoved && named?.id.startsWith(id) ? named : undefined };
+  const earlier = hasMoved && named?.id.startsWith(id) ? named : undefined;
+  const hasUnsavedSuccessor = list.newcomers?.some(
+    (one) =>
+      one.stands_for_others ||
+      (one.name === newest.name && Number(BigInt(one.started) / 1_000_000n) >= started(newest)),
+  );
+  return { ...length, earlier, hasUnsavedSuccessor };
 }
 
 export const useRecording = (id: string) =>
@@ -61,8 +74,6 @@ export function useSuccessor(run: Recording): Recording | undefined {
     enabled: !!name,
     staleTime: 0,
   });
-  const started = (one: Recording) =>
-    one.started_unix_milliseconds ?? 1000 * one.uploaded_unix_seconds;
   return data?.recordings.find(
     (one) => one.name === name && one.owner === run.owner && started(one) >= started(run),
   );

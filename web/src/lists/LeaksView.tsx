@@ -10,6 +10,7 @@ import { Shown } from "../bytes/Shown";
 import { Expired } from "../parts/Expired";
 import { Awaiting, Working } from "../parts/Notice";
 import { RunClock } from "../parts/time";
+import { UnsavedSuccessor } from "../parts/UnsavedSuccessor";
 import { clockOf, counted } from "../words";
 
 type Leak = Schemas["Leak"];
@@ -54,6 +55,7 @@ export function LeaksView({ id }: { id: string }) {
         )}
       </form>
       <Awaiting request={request} doing="Opening the recording" />
+      <UnsavedSuccessor run={request.data} />
       <Expired keptFrom={recording?.facts.kept_from} />
       {recording && settings.secret && (
         <RunClock value={clock}>

@@ -7,6 +7,7 @@ import { keyOf } from "../bytes/selection";
 import { Expired } from "../parts/Expired";
 import { Awaiting } from "../parts/Notice";
 import { RunClock, timesOf, useClock } from "../parts/time";
+import { UnsavedSuccessor } from "../parts/UnsavedSuccessor";
 import { clockOf, counted, day, moment, rough } from "../words";
 import { EventList } from "./EventList";
 import { SearchFields } from "./fields";
@@ -109,6 +110,7 @@ function Opened({ recording, later }: { recording: Recording; later?: Recording 
         </p>
       </div>
       {successor && <Replaced by={successor} />}
+      <UnsavedSuccessor run={later ?? recording} />
       {mayGrow(recording) && (
         <Unfinished
           until={clock.moment(times.to)}

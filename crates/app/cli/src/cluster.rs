@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
-use contrail_api::{ClaimChoice, KeptFrom, Named, Readable, RunFacts, SavedRecording};
+use contrail_api::{ClaimChoice, KeptFrom, Named, Newcomer, Readable, SavedRecording};
 use contrail_client::Client;
 use contrail_recording::RecordingId;
 use contrail_settings::{ClientSettings, Secret};
@@ -63,17 +63,21 @@ pub(crate) async fn find_recording(client: &Client, wanted: &str) -> anyhow::Res
     Ok(find_length(client, wanted).await?.0)
 }
 
-/// The same, with its facts.
+/// The same, with what else is known of it.
 pub(crate) async fn find_length(
     client: &Client,
     wanted: &str,
-) -> anyhow::Result<(RecordingId, RunFacts)> {
-    let (id, _, claim) = find_claim(client, wanted).await?;
-    if claim.facts.end == "cut_short" {
-        mention_length(id, claim.facts.instructions.0, claim.facts.kept_from);
+) -> anyhow::Result<(RecordingId, Named)> {
+    let (id, named) = resolve(client, wanted).await?;
+    let facts = &named.claim.facts;
+    if named.later_runs.is_some() {
+        say!("This is about the run before, since {}.", Newcomer::TAKES_THE_NAME);
     }
-    mention_expiry(claim.facts.kept_from);
-    Ok((id, claim.facts))
+    if facts.end == "cut_short" {
+        mention_length(id, facts.instructions.0, facts.kept_from);
+    }
+    mention_expiry(facts.kept_from);
+    Ok((id, named))
 }
 
 pub(crate) fn mention_expiry(kept_from: Option<KeptFrom>) {
@@ -86,16 +90,22 @@ pub(crate) async fn find_claim(
     client: &Client,
     wanted: &str,
 ) -> anyhow::Result<(RecordingId, ClaimChoice, SavedRecording)> {
-    if let Ok(id) = wanted.parse() {
-        return Ok((id, ClaimChoice::default(), client.recording(id).await?));
-    }
-    let list = |filter| async move { client.recordings_that_fit(&filter).await };
-    let (readable, session) = tokio::try_join!(Readable::find(wanted, list), client.session())?;
-    let named = readable.resolve(&session.user, wanted);
-    let Named { claim, is_one_claim } = named.map_err(|error| bad_input(anyhow!(error.message)))?;
+    let (id, Named { claim, is_one_claim, .. }) = resolve(client, wanted).await?;
     let choice =
         ClaimChoice { claim: is_one_claim.then(|| claim.claim.clone()), ..ClaimChoice::default() };
-    Ok((claim.id.parse().map_err(anyhow::Error::msg)?, choice, claim))
+    Ok((id, choice, claim))
+}
+
+async fn resolve(client: &Client, wanted: &str) -> anyhow::Result<(RecordingId, Named)> {
+    if let Ok(id) = wanted.parse() {
+        let claim = client.recording(id).await?;
+        return Ok((id, Named { claim, is_one_claim: false, later_runs: None }));
+    }
+    let list = |filter| async move { client.recording_list(&filter).await };
+    let (readable, session) = tokio::try_join!(Readable::find(wanted, list), client.session())?;
+    let named = readable.resolve(&session.user, wanted);
+    let named = named.map_err(|error| bad_input(anyhow!(error.message)))?;
+    Ok((named.claim.id.parse().map_err(anyhow::Error::msg)?, named))
 }
 
 pub(crate) fn mention_length(id: RecordingId, instructions: u64, kept_from: Option<KeptFrom>) {

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow};
-use contrail_api::{KeptFrom, KnownSpan, Moment, RecordingFilter, RunFacts, SavedRecording};
+use anyhow::{Context, anyhow, ensure};
+use contrail_api::{KeptFrom, KnownSpan, Moment, Named, Newcomer, RecordingFilter, SavedRecording};
 use contrail_client::Client;
 use contrail_machine::Time;
-use contrail_query::{Query, Row, canonical_text, sets};
+use contrail_query::{Query, Range, Row, canonical_text, sets};
 use contrail_recording::{Ending, Recording, RecordingId};
 use tokio::sync::OnceCell;
 
@@ -33,7 +33,7 @@ pub(crate) struct Target {
     cluster: Cluster,
     /// A run may grow meanwhile, so these two keep a command to one length of it.
     #[arg(skip)]
-    found: OnceCell<(RecordingId, RunFacts)>,
+    found: OnceCell<(RecordingId, Named)>,
     #[arg(skip)]
     opened: OnceCell<Recording>,
     /// All of a command's requests share its connection.
@@ -131,6 +131,22 @@ impl Target {
         Ok(KnownSpan::of_recording(&recording, lifetime).await?)
     }
 
+    /// When later runs of the name, which have saved nothing, may have had events. The recording must be open.
+    pub(crate) fn later_runs(&self) -> Option<Range> {
+        self.found.get()?.1.later_runs
+    }
+
+    /// Fails if such a run may have had events at these `times`.
+    pub(crate) fn expect_no_later_run(&self, times: Range) -> anyhow::Result<()> {
+        ensure!(
+            self.later_runs().is_none_or(|later| !later.overlaps(times)),
+            "the result is incomplete, since {}; ask again later, or leave it out with --to. If it \
+             never will save, its owner can run `contrail recordings dismiss NAME`",
+            Newcomer::TAKES_THE_NAME
+        );
+        Ok(())
+    }
+
     /// Fails unless the run ended in a fault. A service that crashes is usually started again, and
     /// its new run takes the name, so the error names the latest namesake that did end so.
     pub(crate) async fn expect_a_fault(&self) -> anyhow::Result<()> {
@@ -191,7 +207,7 @@ impl Target {
     pub(crate) async fn kept_from(&self) -> anyhow::Result<Option<KeptFrom>> {
         self.on_cluster().await?;
         match self.found.get() {
-            Some((_, facts)) => Ok(facts.kept_from),
+            Some((_, named)) => Ok(named.claim.facts.kept_from),
             None => Ok(KeptFrom::of(self.open().await?.start())),
         }
     }

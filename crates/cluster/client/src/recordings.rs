@@ -215,9 +215,12 @@ impl Client {
         &self,
         filter: &RecordingFilter,
     ) -> Result<Vec<SavedRecording>, Error> {
-        let list: RecordingList =
-            self.json(|node| node.request(Method::GET, "/v1/recordings").query(filter)).await?;
-        Ok(list.recordings)
+        Ok(self.recording_list(filter).await?.recordings)
+    }
+
+    /// The same, with the runs that have saved nothing.
+    pub async fn recording_list(&self, filter: &RecordingFilter) -> Result<RecordingList, Error> {
+        self.json(|node| node.request(Method::GET, "/v1/recordings").query(filter)).await
     }
 
     /// The runs that have begun, and have saved nothing.

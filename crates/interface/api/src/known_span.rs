@@ -231,6 +231,13 @@ impl Gaps {
     pub fn is_empty(&self) -> bool {
         *self == Gaps::default()
     }
+
+    /// A name also stands for its [later runs](crate::Named::later_runs), so a search of these `times` lacks theirs.
+    pub fn with_later_runs(self, later_runs: Option<Range>, times: Range) -> Gaps {
+        let began = later_runs.filter(|it| it.overlaps(times)).map(|it| it.first);
+        let unsaved_after = self.unsaved_after.map(|it| it.0).into_iter().chain(began).min();
+        Gaps { unsaved_after: unsaved_after.map(Big), ..self }
+    }
 }
 
 /// Goes after the run's name, as in "shop is saved only up to ...".

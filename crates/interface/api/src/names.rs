@@ -5,10 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use contrail_query::Range;
 use contrail_recording::RecordingId;
 
 use crate::recordings::NAME_SUFFIX_DIGITS;
-use crate::{ApiError, ErrorCode, Moment, RecordingFilter, SavedRecording};
+use crate::{
+    ApiError, ErrorCode, Moment, Newcomer, RecordingFilter, RecordingList, SavedRecording,
+};
 
 /// The claims that a user may read and that a name may stand for.
 #[derive(Debug)]
@@ -17,6 +20,8 @@ pub struct Readable {
     pub newest: Vec<SavedRecording>,
     /// If the name can be the start of an ID, every length whose ID starts so.
     pub by_digits: Vec<SavedRecording>,
+    /// The runs that may take the name at their first save.
+    pub newcomers: Vec<Newcomer>,
 }
 
 #[derive(Debug)]
@@ -24,34 +29,37 @@ pub struct Named {
     pub claim: SavedRecording,
     /// Whether the name picks this claim, and not only its recording.
     pub is_one_claim: bool,
+    /// When later runs of the name, which have saved nothing, may have had events.
+    pub later_runs: Option<Range>,
 }
 
 impl Readable {
     /// Those for `wanted`. `list` gives the claims that fit a filter, and that the user may read.
-    pub async fn find<E, F: Future<Output = Result<Vec<SavedRecording>, E>>>(
+    pub async fn find<E, L: Into<RecordingList>, F: Future<Output = Result<L, E>>>(
         wanted: &str,
         list: impl Fn(RecordingFilter) -> F,
     ) -> Result<Readable, E> {
-        let mut newest = list(RecordingFilter::going_by(wanted)).await?;
+        let RecordingList { recordings: mut newest, newcomers, .. } =
+            list(RecordingFilter::going_by(wanted)).await?.into();
         if let Some((name, _)) = wanted.rsplit_once('@') {
-            let mut timed = list(RecordingFilter::going_by(name)).await?;
+            let mut timed = list(RecordingFilter::going_by(name)).await?.into().recordings;
             timed.retain(|claim| newest.iter().all(|known| known.claim != claim.claim));
             newest.extend(timed);
         }
         let mut by_digits = Vec::new();
         if RecordingId::may_begin_with(wanted) {
-            by_digits = list(RecordingFilter::with_id(wanted)).await?;
+            by_digits = list(RecordingFilter::with_id(wanted)).await?.into().recordings;
             // The error says whether the length may have expired, which any run's can have.
             if by_digits.is_empty() && newest.is_empty() {
-                newest = list(RecordingFilter::default()).await?;
+                newest = list(RecordingFilter::default()).await?.into().recordings;
             }
         }
-        Ok(Readable { newest, by_digits })
+        Ok(Readable { newest, by_digits, newcomers })
     }
 
     /// What `user` means by `wanted`: a name, the start of an ID, or `NAME@TIME`.
     pub fn resolve(self, user: &str, wanted: &str) -> Result<Named, ApiError> {
-        let Readable { newest, by_digits } = self;
+        let Readable { newest, by_digits, newcomers } = self;
         let mut all = Vec::from_iter(newest.into_iter().map(SavedRecording::freshest));
         let is_digits = !by_digits.is_empty();
         let begins_id = |claim: &SavedRecording| is_digits && claim.id.starts_with(wanted);
@@ -72,10 +80,21 @@ impl Readable {
             }
             (Some(&first), _) => {
                 let is_one_claim = found.len() == 1 && (first.name == wanted || !begins_id(first));
-                Ok(Named { claim: first.clone(), is_one_claim })
+                let later_runs = later_runs(first, &newcomers).filter(|_| first.name == wanted);
+                Ok(Named { claim: first.clone(), is_one_claim, later_runs })
             }
         }
     }
+}
+
+fn later_runs(claim: &SavedRecording, newcomers: &[Newcomer]) -> Option<Range> {
+    let is_later = |it: &&Newcomer| it.stands_for_others || it.started.0 >= claim.started();
+    let times = newcomers.iter().filter(is_later).map(Newcomer::times);
+    let hull = |one: Range, other: Range| Range {
+        first: one.first.min(other.first),
+        last: one.last.max(other.last),
+    };
+    times.reduce(hull).filter(|_| claim.name == claim.requested_name())
 }
 
 /// Whether `name` fits `pattern`, in which each `*` stands for any text.

@@ -185,6 +185,10 @@ impl From<Vec<SavedRecording>> for RecordingList {
 impl Newcomer {
     pub const PROBLEM: &str = "it has begun, and has saved nothing that can be read yet";
 
+    /// What to say of a name that a newcomer is to take.
+    pub const TAKES_THE_NAME: &str =
+        "a later run of this name has begun, and has saved nothing yet";
+
     /// The problem, and what to do about a run on a cluster that will never save.
     pub fn problem_and_remedy() -> String {
         let problem = Newcomer::PROBLEM;
@@ -470,9 +474,9 @@ impl RecordingFilter {
 
     pub fn fits_newcomer(&self, newcomer: &Newcomer) -> bool {
         self.id.is_none()
-            && self.of.as_ref().is_none_or(|name| *name == newcomer.name)
             && (newcomer.stands_for_others
-                || self.fits_names_and_labels(&[&newcomer.name], &newcomer.labels))
+                || self.of.as_ref().is_none_or(|name| *name == newcomer.name)
+                    && self.fits_names_and_labels(&[&newcomer.name], &newcomer.labels))
             && newcomer.times().overlaps(self.times())
     }
 

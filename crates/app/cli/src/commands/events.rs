@@ -156,12 +156,15 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     printer.begin()?;
     printer.list(&recording, &target.home().await?, None, term, &wanted)?;
-    let mut keys = json!(gaps);
+    let mut keys = json!(gaps.with_later_runs(target.later_runs(), term.time));
     if let Some(kept_from) = KeptFrom::of(recording.start()) {
         keys["kept_from"] = json!(kept_from);
     }
     printer.end(&keys)?;
     check_peers_known(printer.unknown_peers)?;
+    if is_search {
+        target.expect_no_later_run(term.time)?;
+    }
     ensure!(
         gaps.is_empty() || !is_search,
         "the run lacks a part of the wanted time; ask again later, or leave it out with --from or --to"

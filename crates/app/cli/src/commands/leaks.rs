@@ -112,8 +112,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let only = |events: Option<Range>, term| Selector {
         terms: vec![Term { events: events.unwrap_or(Range::ALL), ..term }],
     };
-    let (sources, sinks) =
-        (only(input, Term::EVERYTHING), only(output, filter.term(&recording).await?));
+    let term = filter.term(&recording).await?;
+    let (sources, sinks) = (only(input, Term::EVERYTHING), only(output, term));
     let mut query = Query { sources, sinks, policy, ..Query::default() };
     let mut found = Found { limit: style.limit(), ..Found::default() };
     if let Some((client, id)) = target.on_cluster().await?.filter(|_| !local.sequential) {
@@ -149,9 +149,10 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         drain(&mut flows, Stop::End)?;
     }
     match style.json {
-        true => output::json(&found),
-        false => found.print(&recording, &question, &style, local.resources.room_for_an_event()),
+        true => output::json(&found)?,
+        false => found.print(&recording, &question, &style, local.resources.room_for_an_event())?,
     }
+    target.expect_no_later_run(term.time)
 }
 
 impl From<Question> for LeakQuestion {

@@ -25,6 +25,7 @@ mod harness;
 mod heavy_recordings;
 mod links;
 mod live_flows;
+mod newcomers;
 mod on_demand;
 mod outages;
 mod proxy;

@@ -335,7 +335,8 @@ async fn subject_of(
     if !is_recording {
         return Ok(Some(Subject::Query(parse_id(first)?)));
     }
-    let id = names::resolve(service, token, first).await?;
+    let (id, later_runs) = names::resolve_with_later_runs(service, token, first).await?;
+    request.extensions_mut().insert(later_runs);
     request.extensions_mut().insert(RecordingInPath(id));
     Ok(Some(Subject::Recording(id)))
 }

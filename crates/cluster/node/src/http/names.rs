@@ -1,6 +1,9 @@
 //! Recordings' names in requests.
 
-use contrail_api::{ApiError, Big, Newcomer, Readable, RecordingFilter, SavedRecording, Token};
+use contrail_api::{
+    ApiError, Big, Newcomer, Readable, RecordingFilter, RecordingList, SavedRecording, Token,
+};
+use contrail_query::Range;
 use contrail_recording::RecordingId;
 
 use super::recordings::parse;
@@ -9,6 +12,10 @@ use crate::quota::Permit;
 use crate::rollbacks::EtcdCheck;
 use crate::service::Service;
 
+/// See [`contrail_api::Named::later_runs`]. Admission adds it to a request below a recording.
+#[derive(Clone, Copy)]
+pub(super) struct LaterRuns(pub(super) Option<Range>);
+
 /// `wanted` is an ID, the start of one, a name, or `NAME@TIME`. Only claims that the token may read
 /// are looked at, and the caller must still check its access to the recording, as for any ID.
 pub(super) async fn resolve(
@@ -16,17 +23,32 @@ pub(super) async fn resolve(
     token: &Token,
     wanted: &str,
 ) -> Result<RecordingId, ApiError> {
+    Ok(resolve_with_later_runs(service, token, wanted).await?.0)
+}
+
+pub(super) async fn resolve_with_later_runs(
+    service: &dyn Service,
+    token: &Token,
+    wanted: &str,
+) -> Result<(RecordingId, LaterRuns), ApiError> {
     if let Ok(id) = wanted.parse() {
-        return Ok(id);
+        return Ok((id, LaterRuns(None)));
     }
-    let readable = Readable::find(wanted, |filter| claims(service, token, filter)).await?;
+    let newcomers = &newcomers(service, token).await?;
+    let list = |filter: RecordingFilter| async move {
+        let fitting = newcomers.iter().filter(|it| filter.fits_newcomer(it)).cloned().collect();
+        let recordings = claims(service, token, filter).await?;
+        let newcomers = unsaved(fitting, &recordings);
+        Ok::<_, ApiError>(RecordingList { recordings, newcomers, next: None })
+    };
+    let readable = Readable::find(wanted, list).await?;
     // An etcd that has gone back would give an older length, or none.
     service.check_etcd(EtcdCheck::Fresh).await?;
     let named = match readable.resolve(&token.user, wanted) {
         Ok(named) => named,
         Err(unknown) => return service.check_all_entered().await.and(Err(unknown)),
     };
-    parse("recording ID", &named.claim.id)
+    Ok((parse("recording ID", &named.claim.id)?, LaterRuns(named.later_runs)))
 }
 
 /// Those that fit, and that the token may read. The caller must check etcd afterwards.

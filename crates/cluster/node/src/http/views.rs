@@ -6,8 +6,8 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use contrail_api::{
     AnswerPage, AnswerPageRequest, ApiError, Big, ErrorCode, EventPage, EventSearch, EventSide,
     Excerpt, ExcerptRequest, KeptFrom, Note, Picture, PictureRequest, QueryState, SinkRange,
@@ -24,6 +24,7 @@ use utoipa_axum::routes;
 
 use super::admission::Allowance;
 use super::extract::{Caller, Parameters, Path, malformed};
+use super::names::LaterRuns;
 use super::queries::parse_id;
 use super::recordings::parse;
 use super::times::{times_in, times_of_run};
@@ -148,12 +149,14 @@ async fn window(
 async fn search_events(
     State(service): Shared,
     caller: Caller,
+    Extension(LaterRuns(later_runs)): Extension<LaterRuns>,
     Path(id): Path<String>,
     Parameters(request): Parameters<EventSearch>,
 ) -> Result<Json<EventPage>, ApiError> {
     let token = caller.0.clone();
     let open = OpenSearch::begin(&*service, caller, &id, request).await?;
     let gaps = super::times::gaps_in(&*service, &token, &open.recording, open.search.times).await?;
+    let gaps = gaps.with_later_runs(later_runs, open.search.times);
     let page = open.page(&*service).await?;
     let unsaved_after = gaps.unsaved_after.filter(|_| page.next.is_none());
     Ok(Json(EventPage { expired_before: gaps.expired_before, unsaved_after, ..page }))
