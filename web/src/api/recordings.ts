@@ -1,6 +1,6 @@
 // An ID names one length of a run. While the run is being recorded, each new length has a new ID.
 
-import { useQuery } from "@tanstack/react-query";
+import { useQuery, useQueryClient } from "@tanstack/react-query";
 import { useEffect, useId, useRef } from "react";
 import { adjust, useAddress } from "../address";
 import { api, body, failureOf, type Recording } from "./client";
@@ -61,7 +61,14 @@ export function useNewestLength(id: string, claim?: string) {
     );
     return opened.current;
   };
-  return useQuery({ queryKey: ["newest length", view, id, claim], queryFn, gcTime: 0 });
+  const [queryKey, cache] = [["newest length", view, id, claim], useQueryClient()];
+  /** Tries only once, so that its caller can show each failure. */
+  const refresh = async () => {
+    const newest = await queryFn();
+    cache.setQueryData(queryKey, newest);
+    return newest;
+  };
+  return { ...useQuery({ queryKey, queryFn, gcTime: 0 }), refresh };
 }
 
 /** The later run that has taken this one's name, if the user may read it. */

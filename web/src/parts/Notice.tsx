@@ -58,7 +58,7 @@ export function Problem({ thrown, actions }: { thrown: unknown; actions?: ReactN
   );
 }
 
-type Request = Pick<UseQueryResult, "error" | "failureReason" | "isPending"> & {
+export type Request = Pick<UseQueryResult, "error" | "failureReason" | "isPending"> & {
   refetch: () => unknown;
 };
 

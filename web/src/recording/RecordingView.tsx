@@ -10,7 +10,7 @@ import { RunClock, timesOf, useClock } from "../parts/time";
 import { UnsavedSuccessor } from "../parts/UnsavedSuccessor";
 import { clockOf, counted, day, moment, rough } from "../words";
 import { EventList } from "./EventList";
-import { SearchFields } from "./fields";
+import { SearchFields, useFields } from "./fields";
 import { searchIn } from "./filter";
 import { Graphs } from "./Graphs";
 import { Inspector } from "./Inspector";
@@ -75,8 +75,7 @@ function Run({ id }: { id: string }) {
   }
   // A run that was opened by its name may have lost that since.
   const mayChange = mayGrow(recording) || recording.id !== id;
-  const refresh = async () =>
-    (mayChange && !earlier && (await request.refetch({ throwOnError: true })).data) || recording;
+  const refresh = async () => (mayChange && !earlier ? request.refresh() : recording);
   return (
     <RunClock value={clock}>
       <SearchFields recording={recording} refresh={refresh}>
@@ -90,6 +89,7 @@ function Run({ id }: { id: string }) {
 function Opened({ recording, later }: { recording: Recording; later?: Recording }) {
   const { id, name, facts, first_time, last_time } = recording;
   const [{ settings }, clock, search] = [useAddress(), useClock(), useSearch(id)];
+  const { unapplied } = useFields();
   const times = timesOf({ from: first_time ?? "0", to: last_time ?? "0" });
   const successor = useSuccessor(later ?? recording);
   const chosen = search.events.find((event) => keyOf(event) === settings.event);
@@ -120,10 +120,21 @@ function Opened({ recording, later }: { recording: Recording; later?: Recording 
       )}
       <Expired keptFrom={facts.kept_from} />
       <Graphs key={id} id={id} />
-      <Timeline id={id} all={times} search={search} chosen={chosen} />
+      <Timeline
+        id={id}
+        all={times}
+        search={unapplied ? { ...search, events: [] } : search}
+        chosen={chosen}
+      />
       <SearchBar all={times} />
       <div className="split">
-        <EventList search={search} instructions={facts.instructions} />
+        {unapplied ? (
+          <section className="panel scrolls" aria-label="Events">
+            <Awaiting request={unapplied} doing="Searching" />
+          </section>
+        ) : (
+          <EventList search={search} instructions={facts.instructions} />
+        )}
         <Inspector id={id} hasCrashed={facts.end === "fault"} />
       </div>
     </main>
