@@ -11,14 +11,15 @@ pub(super) struct Lines<'a> {
     first_lines: Option<[&'a Expression; 2]>,
     unfinished: [Vec<u8>; 2],
     messages: [u64; 2],
+    has_spoken: [bool; 2],
     /// Whether a reply has come while no request was waiting.
     has_surplus_reply: bool,
 }
 
 impl<'a> Lines<'a> {
     pub(super) fn new(first_lines: Option<[&'a Expression; 2]>) -> Lines<'a> {
-        let (unfinished, messages) = Default::default();
-        Lines { first_lines, unfinished, messages, has_surplus_reply: false }
+        let (unfinished, messages, has_spoken) = Default::default();
+        Lines { first_lines, unfinished, messages, has_spoken, has_surplus_reply: false }
     }
 
     fn end_line(&mut self, role: Role, emit: Emit) {
@@ -43,6 +44,7 @@ impl<'a> Lines<'a> {
 
 impl Protocol for Lines<'_> {
     fn take(&mut self, role: Role, bytes: &[u8], emit: Emit) -> Result<(), Unframed> {
+        self.has_spoken[role as usize] = true;
         for piece in bytes.split_inclusive(|&byte| byte == b'\n') {
             self.unfinished[role as usize].extend(piece);
             if piece.ends_with(b"\n") {
@@ -54,8 +56,7 @@ impl Protocol for Lines<'_> {
 
     fn finish(&mut self, has_failed: bool, emit: Emit) -> u64 {
         // A log has only replies, and an input such as a file only requests. Each of those stands alone.
-        let has_begun = |role: usize| self.messages[role] > 0 || !self.unfinished[role].is_empty();
-        let is_dialogue = has_begun(0) && has_begun(1);
+        let is_dialogue = self.has_spoken == [true; 2];
         for role in [Role::Request, Role::Reply] {
             if !self.unfinished[role as usize].is_empty() {
                 self.end_line(role, emit);

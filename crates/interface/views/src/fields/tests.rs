@@ -417,6 +417,13 @@ fn expressions_say_where_messages_of_several_lines_begin() {
     assert_eq!(Talk { sifting, ..talk }.of_events(Side::Outputs), ["ann", "ann", "bob"]);
 }
 
+#[test]
+fn a_connection_whose_requests_the_expression_misses_is_not_framed() {
+    let talk = Talk::new(["DELETE to=ann\n", ">200\n"]);
+    let sifting = talk.sifting.clone().framed(None, Some("^GET"), Some(r"^\d"), false).unwrap();
+    assert_eq!(Talk { sifting, ..talk }.of_events(Side::Outputs), ["ann"]);
+}
+
 const GET: &str = "GET / HTTP/1.1\r\nto: to=";
 const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n.";
 /// A customer, the request, and the reply.
