@@ -23,6 +23,17 @@ pub(super) struct Http {
     is_after_interim_reply: bool,
     /// How many messages have ended in each direction.
     ended: [u64; 2],
+    expectation: Expectation,
+}
+
+/// Whether the latest request is holding its body back until the server asks for that.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Expectation {
+    #[default]
+    None,
+    Waiting,
+    /// A final reply came instead. The next bytes may be the body all the same, or another request.
+    Refused,
 }
 
 /// What comes next.
@@ -48,6 +59,11 @@ enum Method {
 impl Protocol for Http {
     fn take(&mut self, role: Role, mut bytes: &[u8], emit: Emit) -> Result<(), Unframed> {
         while !bytes.is_empty() {
+            if role == Role::Request
+                && std::mem::take(&mut self.expectation) == Expectation::Refused
+            {
+                return Err(Unframed);
+            }
             let (state, available) = (self.states[role as usize], bytes.len() as u64);
             let len = match state {
                 State::Body(left) | State::Chunk(left) => left.min(available) as usize,
@@ -135,6 +151,10 @@ impl Http {
         if body == State::BodyUntilClose {
             return Err(Unframed);
         }
+        let expects = request.headers.iter().any(|it| it.name.eq_ignore_ascii_case("expect"));
+        if expects && body != State::Body(0) {
+            self.expectation = Expectation::Waiting;
+        }
         self.waiting.push_back(match request.method {
             Some("HEAD") => Method::Head,
             Some("CONNECT") => Method::Connect,
@@ -164,6 +184,9 @@ impl Http {
         }
         if !self.is_after_interim_reply {
             self.waiting.pop_front();
+            if self.waiting.is_empty() && self.expectation == Expectation::Waiting {
+                self.expectation = Expectation::Refused;
+            }
         }
         Ok(next)
     }

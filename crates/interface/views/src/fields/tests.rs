@@ -487,6 +487,19 @@ fn http_is_exact_only_up_to_a_message_of_doubtful_length() {
 }
 
 #[test]
+fn the_request_after_a_refused_upload_is_not_taken_for_its_body() {
+    let upload = "PUT /?to=ann HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 30\r\n\r\n";
+    let (refusal, next) =
+        (">HTTP/1.1 403 No\r\nContent-Length: 0\r\n\r\n", format!("{GET}bob\r\n\r\n"));
+    let talk = Talk::new([upload, refusal, &next, &format!(">{OK}")]).framed(Preset::Http);
+    assert_eq!(talk.of_events(Side::Inputs), ["ann or bob or (no match)"; 2]);
+
+    let go_on = ">HTTP/1.1 100 Continue\r\n\r\n";
+    let talk = Talk::new([upload, go_on, &".".repeat(30), refusal, &next]).framed(Preset::Http);
+    assert_eq!(talk.of_events(Side::Inputs), ["ann", "ann", "bob"]);
+}
+
+#[test]
 fn a_value_is_found_anywhere_in_a_long_body() {
     for before in [(1 << 20) - 2052, (1 << 20) + 21, 2 << 20] {
         let body = " ".repeat(before) + "to=somebody" + &" ".repeat(5000);
