@@ -6,6 +6,7 @@
 
 mod anonymous;
 mod asked;
+mod bodies;
 mod framed;
 mod http;
 mod lines;

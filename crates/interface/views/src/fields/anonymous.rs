@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use contrail_machine::InstructionCount;
 
-use super::framed::{Protocol, Role, Token};
+use super::framed::{Emit, Protocol, Role, Token};
 use super::http::Http;
 
 /// If more messages than this wait for their matches, the first is taken to have none.
@@ -61,13 +61,13 @@ impl Anonymous {
         Anonymous { is_connection, lines, http, first_speaker: None, has_match_in_a_reply: false }
     }
 
-    /// Takes the bytes of one event, before their matches are noted.
-    pub(super) fn take(&mut self, role: Role, bytes: &[u8], now: InstructionCount) {
+    /// Takes the bytes of one event, before their matches are noted. While they could be HTTP, it emits their tokens.
+    pub(super) fn take(&mut self, role: Role, bytes: &[u8], now: InstructionCount, emit: Emit) {
         if self.first_speaker.is_none() {
             self.first_speaker = Some(role);
             self.http = may_begin_http(bytes).then(Box::default);
         }
-        self.http.take_if(|http| !http.take(role, bytes, now));
+        self.http.take_if(|http| !http.take(role, bytes, now, emit));
 
         self.lines[1 - role as usize].break_off();
         let lines = &mut self.lines[role as usize];
@@ -133,22 +133,25 @@ fn may_begin_http(bytes: &[u8]) -> bool {
 
 impl AsHttp {
     /// Says whether the channel can still be HTTP.
-    fn take(&mut self, role: Role, bytes: &[u8], now: InstructionCount) -> bool {
+    fn take(&mut self, role: Role, bytes: &[u8], now: InstructionCount, emit: Emit) -> bool {
         if role == Role::Reply && !self.has_request {
             return false;
         }
         let (messages, framed_bytes) =
             (&mut self.messages[role as usize], &mut self.framed_bytes[role as usize]);
         let end = messages.end + bytes.len() as u64;
-        let framed = self.protocol.take(role, bytes, &mut |_, token| match token {
-            Token::Begin => self.has_request = true,
-            Token::Text(_, text) => *framed_bytes += text.len() as u64,
-            Token::Syntax(len) => *framed_bytes += len as u64,
-            Token::EndOfPart => {}
-            Token::End => {
-                messages.extend_to(*framed_bytes, now);
-                messages.is_open = false;
+        let framed = self.protocol.take(role, bytes, &mut |_, token| {
+            match token {
+                Token::Begin => self.has_request = true,
+                Token::Text(_, text) => *framed_bytes += text.len() as u64,
+                Token::Syntax(len) => *framed_bytes += len as u64,
+                Token::EndOfPart => {}
+                Token::End => {
+                    messages.extend_to(*framed_bytes, now);
+                    messages.is_open = false;
+                }
             }
+            emit(role, token);
         });
         messages.extend_to(end, now);
         framed.is_ok() && self.protocol.held_bytes() <= HTTP_BYTES_MAX

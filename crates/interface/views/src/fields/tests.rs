@@ -296,6 +296,7 @@ fn the_true_value_is_among_those_of_every_event() {
     let protocols = [
         ["GET / HTTP/1.1\r\nx: FIELD\r\n\r\n", OK],
         ["PUT / HTTP/1.1\r\nContent-Length: 7\r\n\r\nFIELD;", OK],
+        ["PUT / HTTP/1.1\r\nContent-Length: 6\r\n\r\nFIELD", OK],
         ["GET FIELD\n", "1\n"],
         ["*2\r\nGET\r\nFIELD\r\n", "+OK\r\n"],
         ["FIELD;", "1"],
@@ -328,7 +329,7 @@ fn the_true_value_is_among_those_of_every_event() {
                     let mut values = group.split(", ").flat_map(|it| it.split(" or "));
                     assert!(values.any(|it| it == owner), "{group} in round {round}");
                 }
-                let shows_every_request = round % protocols.len() < 3;
+                let shows_every_request = [0, 1, 3].contains(&(round % protocols.len()));
                 if shows_every_request && !names.contains(&NO_MATCH) {
                     assert!(!group.contains(NO_MATCH), "{group} in round {round}");
                 }
@@ -484,6 +485,18 @@ fn http_is_exact_only_up_to_a_message_of_doubtful_length() {
         let any = "ann or bob or eve or (no match)";
         assert_eq!(found, ["ann", any, any], "{reply}");
     }
+}
+
+#[test]
+fn a_value_is_found_without_a_framing_though_it_ends_a_body_or_chunks_split_it() {
+    let [ann, bob] =
+        ["ann", "bob"].map(|it| format!("POST / HTTP/1.1\r\nContent-Length: 6\r\n\r\nto={it}"));
+    let ok = format!(">{OK}");
+    for requests in [vec![ann.clone(), bob.clone()], vec![format!("{ann}{bob}")]] {
+        let found = Talk::new(requests.iter().chain([&ok])).of_events(Side::Outputs);
+        assert!(found[0].starts_with("ann or annPOST or bob"), "{found:?}");
+    }
+    assert_eq!(customers(&[EXCHANGES[3][1], &ok]), ["c or cy"]);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use contrail_recording::{Error, EventBytes, Side, StreamExpression};
 
 use super::anonymous::Anonymous;
 use super::asked::Asked;
+use super::bodies::Bodies;
 use super::framed::Role;
 use super::stream::{Division, Place, Stream};
 use super::values::{Alternatives, Value, Values};
@@ -60,6 +61,7 @@ struct Reader {
     latest: [Option<(u64, InstructionCount)>; 2],
     lines: Lines,
     anonymous: Anonymous,
+    bodies: Bodies,
 }
 
 /// Gives the asked events the values of their lines.
@@ -195,6 +197,7 @@ impl Reader {
             latest: [None; 2],
             lines,
             anonymous: Anonymous::new(division == Division::Stream),
+            bodies: Bodies::default(),
         }
     }
 
@@ -228,7 +231,7 @@ impl Reader {
             let position = Position(event.position.0 + u64::from(offset));
             let bytes = reader.read(position, (event.len - offset).min(EVENT_BYTES_MAX))?;
             let (reading, moments) = ((pattern, self.division), [event.instruction, turn]);
-            self.anonymous.take(role, bytes, event.instruction);
+            self.take_as_messages(question, pattern, (role, bytes), event.instruction, values)?;
             stream.take(reading, bytes, moments, &mut |ends, value| {
                 self.note(question, place == 0, ends, values.value(value)?);
                 Ok(())
@@ -238,6 +241,32 @@ impl Reader {
         }
         self.streams[place] = stream;
         Ok(ends_line)
+    }
+
+    /// Looks for messages without the field, and for the values that only the bodies of HTTP show.
+    fn take_as_messages(
+        &mut self,
+        question: &Question,
+        pattern: &StreamExpression,
+        (role, bytes): (Role, &[u8]),
+        now: InstructionCount,
+        values: &mut Values,
+    ) -> Result<(), Error> {
+        let asks_about_replies = self.kind.requests.is_some_and(|it| it != question.side);
+        let carry = &mut |role, began, value: Option<&[u8]>| {
+            let is_request_of_a_reply = asks_about_replies && role == Role::Request;
+            let since = if is_request_of_a_reply { began } else { InstructionCount(0) };
+            let known = self.carried.entry(values.value(value)?).or_insert(since);
+            *known = since.min(*known);
+            Ok(())
+        };
+        let mut outcome = Ok(());
+        self.anonymous.take(role, bytes, now, &mut |role, token| {
+            if outcome.is_ok() && self.division == Division::Stream {
+                outcome = self.bodies.take(pattern, (role, &token), now, carry);
+            }
+        });
+        outcome
     }
 
     fn note(
@@ -316,6 +345,7 @@ impl Reader {
         size_of::<Reader>()
             + self.streams.iter().map(Stream::held_bytes).sum::<usize>()
             + self.anonymous.held_bytes()
+            + self.bodies.held_bytes()
             + self.carried.len() * CARRIED_BYTES
             + waiting.len() * size_of::<(EventNumber, [u64; 2])>()
             + size_of_val(&matches[..])
