@@ -1,12 +1,14 @@
 //! Printing the events of an answer as they are read, since there may be more than memory holds.
 
-use std::io::Write;
+use std::{cmp::Reverse, collections::BinaryHeap, io::Write};
 
 use contrail_api::{Big, EventGroup, not_followed};
 use contrail_machine::Event;
 use contrail_query::Query;
 use contrail_recording::{EventBytes, Legend, Needle, Recording, Side};
-use contrail_views::{BETWEEN_ALTERNATIVES, Involved, LastInput, Marked, NO_MATCH, Reach, Sifting};
+use contrail_views::{
+    BETWEEN_ALTERNATIVES, Involved, LastInput, Marked, NO_MATCH, Rank, Reach, Sifting,
+};
 use indicatif::HumanCount;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -44,6 +46,22 @@ struct Listed {
     last_input: Option<Entry>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     last_input_cut_short: bool,
+}
+
+/// Where the listing of one recording's events stands.
+struct Cursor {
+    found: Found,
+    /// The place of the next event in the present batch.
+    next: usize,
+    /// Made when the batch's first event is listed.
+    batch: Option<Batch>,
+}
+
+struct Batch {
+    reader: EventBytes,
+    inputs: EventBytes,
+    legend: Legend,
+    last_inputs: Vec<LastInput>,
 }
 
 /// Prints the object `head`, with a further key for each of the `sides`.
@@ -85,12 +103,10 @@ pub(crate) fn write_side(
 ) -> anyhow::Result<()> {
     write!(out, ",\n\"{side}s\":{},\"listed\":[", left_open(totals))?;
     let mut separator = "\n";
-    for found in parts {
-        found.for_each(style, Reach::VIEW, |listed| {
-            out.write_all(std::mem::replace(&mut separator, ",\n").as_bytes())?;
-            Ok(serde_json::to_writer(&mut *out, listed).map_err(std::io::Error::from)?)
-        })?;
-    }
+    for_each(parts, style, Reach::VIEW, |listed| {
+        out.write_all(std::mem::replace(&mut separator, ",\n").as_bytes())?;
+        Ok(serde_json::to_writer(&mut *out, listed).map_err(std::io::Error::from)?)
+    })?;
     Ok(write!(out, "\n]}}")?)
 }
 
@@ -183,11 +199,9 @@ fn print_each(
 ) -> anyhow::Result<()> {
     let mut rest: u64 = parts.iter().map(|found| found.involved.matching).sum();
     output::buffered(|out| {
-        parts.into_iter().try_for_each(|found| {
-            found.for_each(style, reach, |listed| {
-                rest -= 1;
-                Ok(out.write_all(text_of(listed).as_bytes())?)
-            })
+        for_each(parts, style, reach, |listed| {
+            rest -= 1;
+            Ok(out.write_all(text_of(listed).as_bytes())?)
         })
     })?;
     match rest {
@@ -334,35 +348,64 @@ impl Found {
         })?;
         Ok(postponed)
     }
+}
 
-    fn for_each(
-        self,
+/// Merges the recordings' lists, up to their sifting's limit.
+fn for_each(
+    parts: Vec<Found>,
+    style: &Style,
+    reach: Reach,
+    mut take: impl FnMut(&Listed) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let limit = parts.first().map_or(0, |found| found.sifting.limit);
+    let mut cursors =
+        Vec::from_iter(parts.into_iter().map(|found| Cursor { found, next: 0, batch: None }));
+    let head = |cursor: &Cursor, place: usize| Some(Reverse((cursor.rank()?, place)));
+    let mut heads =
+        BinaryHeap::from_iter(cursors.iter().zip(0..).filter_map(|(it, at)| head(it, at)));
+    for _ in 0..limit {
+        let Some(Reverse((_, place))) = heads.pop() else { break };
+        cursors[place].advance(style, reach, &mut take)?;
+        heads.extend(head(&cursors[place], place));
+    }
+    Ok(())
+}
+
+impl Cursor {
+    /// That of the next event.
+    fn rank(&self) -> Option<Rank> {
+        Some(self.found.sifting.rank(self.found.involved.listed.get(self.next)?))
+    }
+
+    fn advance(
+        &mut self,
         style: &Style,
         reach: Reach,
-        mut take: impl FnMut(&Listed) -> anyhow::Result<()>,
+        take: &mut impl FnMut(&Listed) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let Found { ref recording, name, side, mut involved, sifting, room } = self;
-        let [mut reader, mut inputs] = [side, Side::Inputs].map(|side| recording.event_bytes(side));
-        let mut legend = Legend::new(recording);
-        while !involved.listed.is_empty() {
-            let events = involved.listed.iter().map(|one| one.event).collect();
-            let lasts = last_inputs(recording, side, events, reach)?;
-            for (Marked { event, offsets }, last) in involved.listed.iter_mut().zip(lasts) {
-                // There may be millions of offsets, so they are only lent.
-                let entry = style.read(side, &mut reader, *event, std::mem::take(offsets), room)?;
-                let mut listed = Listed::new(
-                    *event,
-                    entry.described(&mut legend)?.of(name.as_deref()),
-                    last,
-                    &mut inputs,
-                    style,
-                    room,
-                )?;
-                listed.last_input = listed.last_input.map(|it| it.of(name.as_deref()));
-                take(&listed)?;
-                *offsets = listed.entry.marked;
+        let Found { ref recording, ref name, side, ref mut involved, ref sifting, room } =
+            self.found;
+        let Batch { reader, inputs, legend, last_inputs } = match &mut self.batch {
+            Some(batch) => batch,
+            absent => {
+                let events = involved.listed.iter().map(|one| one.event).collect();
+                let last_inputs = last_inputs(recording, side, events, reach)?;
+                let [reader, inputs] = [side, Side::Inputs].map(|it| recording.event_bytes(it));
+                absent.insert(Batch { reader, inputs, legend: Legend::new(recording), last_inputs })
             }
-            involved.list_more(recording, side, &sifting)?;
+        };
+        let Marked { event, offsets } = &mut involved.listed[self.next];
+        // There may be millions of offsets, so they are only lent.
+        let entry = style.read(side, reader, *event, std::mem::take(offsets), room)?;
+        let entry = entry.described(legend)?.of(name.as_deref());
+        let mut listed = Listed::new(*event, entry, last_inputs[self.next], inputs, style, room)?;
+        listed.last_input = listed.last_input.map(|it| it.of(name.as_deref()));
+        take(&listed)?;
+        *offsets = listed.entry.marked;
+        self.next += 1;
+        if self.next == involved.listed.len() {
+            (self.next, self.batch) = (0, None);
+            involved.list_more(recording, side, sifting)?;
         }
         Ok(())
     }

@@ -165,6 +165,7 @@ impl Sift {
         let sifting = Sifting {
             filter: self.search.filter()?,
             order: self.sort.unwrap_or_default(),
+            merges_recordings: self.sort.is_some(),
             within: self.within.clone(),
             limit: style.limit(),
             // The text counts the values of a field.

@@ -1,14 +1,15 @@
 //! A flow as people see it: its legs in words, and its events searched and grouped.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, hash_map};
+use std::collections::HashMap;
 
 use contrail_api::{
     Big, Direction, EventGroup, Fate, FlowLeg, FlowSummary, Gaps, PolicyNote, RecordingName,
 };
-use contrail_query::Grain;
+use contrail_machine::Time;
+use contrail_query::{Grain, Range, RunSet};
 use contrail_recording::{Error, Recording, RecordingId, Side};
-use contrail_views::{Involved, Sifting};
+use contrail_views::{Involved, Rank, Sifting};
 
 use crate::flow::union;
 use crate::outline::Tally;
@@ -24,7 +25,7 @@ pub struct Chosen {
     pub after_in: Option<RecordingId>,
 }
 
-/// The chosen events of one recording. Recordings are listed one after another.
+/// The chosen events of one recording.
 #[derive(Debug)]
 pub struct SiftedPart<'a> {
     pub recording: Recording,
@@ -61,8 +62,8 @@ impl Flow {
         }
     }
 
-    /// Gives `take` each recording that has any of the chosen events. Together they list no more than
-    /// the sifting's limit.
+    /// Gives `take` each recording that has any of the chosen events. Each lists as many as the sifting's
+    /// limit, so the caller must merge those lists by their [ranks](Sifting::rank), and cut the result.
     pub fn sift<'a, E: From<Error>>(
         &self,
         chosen: Chosen,
@@ -71,40 +72,36 @@ impl Flow {
         open: impl Fn(RecordingId) -> Result<Recording, E>,
         mut take: impl FnMut(SiftedPart<'a>) -> Result<(), E>,
     ) -> Result<Totals, E> {
-        let (mut totals, mut groups) = (Totals::default(), HashMap::<String, EventGroup>::new());
-        let (mut room, mut is_skipping) = (sifting.limit, chosen.after_in.is_some());
-        for (&id, name) in self.recordings.iter().zip(names) {
-            let is_resumed = chosen.after_in == Some(id);
-            is_skipping &= !is_resumed;
-            let runs =
-                self.parts_of(id, chosen).fold(Vec::new(), |runs, part| union(&runs, &part.runs));
+        let runs_of =
+            |id| self.parts_of(id, chosen).fold(Vec::new(), |runs, part| union(&runs, &part.runs));
+        let mut after_rank = chosen.after_in.map(|_| Rank::LAST);
+        for (place, &id) in self.recordings.iter().enumerate() {
+            if chosen.after_in == Some(id) && self.parts_of(id, chosen).next().is_some() {
+                let own = Sifting { place, ..sifting.clone() };
+                let rank = own.rank_of_after(&open(id)?, chosen.side, Grain::Byte, &runs_of(id))?;
+                after_rank = rank.or(after_rank);
+            }
+        }
+        let (mut totals, mut groups) = (Totals::default(), HashMap::new());
+        for (place, (&id, name)) in self.recordings.iter().zip(names).enumerate() {
+            let runs = runs_of(id);
             if runs.is_empty() {
                 continue;
             }
-            let (recording, after) = (open(id)?, sifting.after.filter(|_| is_resumed));
-            let own = Sifting { after, lists_every_group: true, ..sifting.clone() };
+            let (recording, after) = (open(id)?, None);
+            let own =
+                Sifting { place, after, after_rank, lists_every_group: true, ..sifting.clone() };
             let mut involved = Involved::find(&recording, chosen.side, Grain::Byte, runs, &own)?;
-            if is_skipping {
-                involved.skipped = involved.matching;
-            }
-            room -= involved.list_at_most(if is_skipping { 0 } else { room });
             totals.add_counts(&involved);
-            for group in std::mem::take(&mut involved.groups) {
-                match groups.entry(group.name.clone()) {
-                    hash_map::Entry::Occupied(known) => known.into_mut().events.0 += group.events.0,
-                    hash_map::Entry::Vacant(slot) => {
-                        slot.insert(EventGroup {
-                            recording_name: Some(name.name.clone()),
-                            ..group
-                        });
-                    }
-                }
-            }
+            let own_groups = std::mem::take(&mut involved.groups);
+            merge_groups(&mut groups, own_groups, (&recording, name), chosen.side)?;
             take(SiftedPart { recording, name, involved, sifting: own })?;
         }
         let mut groups = Vec::from_iter(groups.into_values());
-        groups.sort_by_cached_key(|it| (Reverse(it.events.0), it.first.0, it.name.clone()));
-        totals.set_groups(groups, sifting);
+        groups.sort_by_cached_key(|(time, it)| {
+            (Reverse(it.events.0), *time, it.first.0, it.name.clone())
+        });
+        totals.set_groups(groups.into_iter().map(|(_, group)| group).collect(), sifting);
         Ok(totals)
     }
 
@@ -146,6 +143,35 @@ impl Flow {
         leg.told = tell(&leg, far_side(self.direction));
         leg
     }
+}
+
+/// Adds one recording's groups to `all`, which has each with the time of its first event.
+fn merge_groups(
+    all: &mut HashMap<String, (Time, EventGroup)>,
+    groups: Vec<EventGroup>,
+    (recording, name): (&Recording, &RecordingName),
+    side: Side,
+) -> Result<(), Error> {
+    let mut firsts = RunSet::default();
+    groups.iter().for_each(|group| firsts.add(&[Range::only(group.first.0)]));
+    let firsts = firsts.into_runs();
+    let events = recording.events_among(side, Grain::Event, &firsts);
+    let times = events.map(|event| event.map(|it| (it.number.0, it.time)));
+    let times = times.collect::<Result<HashMap<u64, Time>, Error>>()?;
+    for group in groups {
+        let time = times[&group.first.0];
+        let own = EventGroup { recording_name: Some(name.name.clone()), ..group };
+        let merged = match all.remove(&own.name) {
+            Some(known) => {
+                let events = Big(known.1.events.0 + own.events.0);
+                let (time, first) = if time < known.0 { (time, own) } else { known };
+                (time, EventGroup { events, ..first })
+            }
+            None => (time, own),
+        };
+        all.insert(merged.1.name.clone(), merged);
+    }
+    Ok(())
 }
 
 /// A flow runs one way in time, so it meets only one of the gaps.

@@ -1,6 +1,5 @@
 //! The events that take part in an answer, on one side: counted, searched, sorted and grouped.
 
-use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::time::Instant;
 
@@ -28,6 +27,10 @@ const BATCH_EVENTS: usize = 1 << 15;
 pub struct Sifting {
     pub filter: EventFilter,
     pub order: Order,
+    /// The recording's place among several whose events make one list.
+    pub place: usize,
+    /// Whether the order goes through all those recordings. Otherwise they are listed one after another.
+    pub merges_recordings: bool,
     pub grouping: Option<Grouping>,
     /// What [`Grouping::Field`] takes its names from.
     pub field: Option<Expression>,
@@ -39,6 +42,8 @@ pub struct Sifting {
     pub within: Option<String>,
     /// The list begins after this event.
     pub after: Option<EventNumber>,
+    /// In place of `after`, for an event that may be another recording's.
+    pub after_rank: Option<Rank>,
     /// For the events, and unless `lists_every_group`, for the groups.
     pub limit: usize,
     pub lists_every_group: bool,
@@ -48,6 +53,14 @@ pub struct Sifting {
     pub deadline: Option<Instant>,
     /// So are all from the first that is longer than this, if they are searched or grouped by word.
     pub event_bytes_max: Option<u64>,
+}
+
+/// The least is listed first, and no two events of a list have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank([u64; 5]);
+
+impl Rank {
+    pub const LAST: Rank = Rank([u64::MAX; 5]);
 }
 
 #[derive(Debug, Default)]
@@ -206,13 +219,6 @@ impl Involved {
         self.listed.iter().map(read).collect()
     }
 
-    /// Lowers the sifting's limit, and says how many events are listed in all batches together.
-    pub fn list_at_most(&mut self, limit: usize) -> usize {
-        self.listed.truncate(limit);
-        self.rest.events = self.rest.events.min(limit);
-        self.rest.events
-    }
-
     /// Counts another recording's events too, but neither lists nor groups them.
     pub fn add_counts(&mut self, other: &Involved) {
         self.events += other.events;
@@ -279,8 +285,7 @@ impl Involved {
             }
         }
         let with_a_part = with_a_part.into_runs();
-        let after = sifting.after.map(|number| recording.event(side, number)).transpose()?;
-        let after = after.flatten().map(|event| sifting.rank(&Marked::among(event, grain, &runs)));
+        let after = sifting.rank_of_after(recording, side, grain, &runs)?.or(sifting.after_rank);
         let mut walk = RunWalk(&runs);
         let mut sieve = Sieve::new(recording, side, sifting, &with_a_part);
         let mut fields = sifting.fields(recording, side, grain, &runs, &mut sieve)?;
@@ -459,15 +464,27 @@ impl Sifting {
         events.truncate(count);
     }
 
-    /// The least is listed first, and no two events have the same.
-    fn rank(&self, marked: &Marked) -> (Reverse<u64>, u64) {
-        let number = marked.event.number.0;
-        let weight = match self.order {
-            Order::Earliest => 0,
-            Order::Latest => number,
-            Order::Bytes => marked.bytes(),
-        };
-        (Reverse(weight), number)
+    /// `None` without an `after`, or if the recording has no such event. The `runs` are those that take part.
+    pub fn rank_of_after(
+        &self,
+        recording: &Recording,
+        side: Side,
+        grain: Grain,
+        runs: &[Range],
+    ) -> Result<Option<Rank>, Error> {
+        let after = self.after.map(|number| recording.event(side, number)).transpose()?;
+        Ok(after.flatten().map(|event| self.rank(&Marked::among(event, grain, runs))))
+    }
+
+    /// Within one recording, times ascend with the events' numbers.
+    pub fn rank(&self, marked: &Marked) -> Rank {
+        let (time, place, number) = (marked.event.time.0, self.place as u64, marked.event.number.0);
+        let section = if self.merges_recordings { 0 } else { place };
+        Rank(match self.order {
+            Order::Earliest => [section, 0, time, place, number],
+            Order::Latest => [section, 0, !time, !place, !number],
+            Order::Bytes => [section, !marked.bytes(), time, place, number],
+        })
     }
 }
 
@@ -491,6 +508,8 @@ impl Marked {
 
 #[cfg(test)]
 mod tests {
+    use std::cmp::Reverse;
+
     use super::*;
     use crate::testing::{containing, echo};
 

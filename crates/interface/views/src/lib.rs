@@ -34,7 +34,7 @@ pub use ends::Ends;
 pub use escapes::unescaped;
 pub use excerpt::event;
 pub use fields::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, Framing, NO_MATCH, UNKNOWN_VALUE};
-pub use involved::{Involved, Marked, Sifting};
+pub use involved::{Involved, Marked, Rank, Sifting};
 pub use leaks::{Flows, Leak, LeakSearch, LeakyOutput};
 pub use matches::{PatternError, matching_sources};
 pub use obstacle::{Obstacle, obstacle_to};

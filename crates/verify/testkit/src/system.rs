@@ -127,6 +127,21 @@ impl System {
         system
     }
 
+    /// A store, and two replicas of a gateway that take turns to pass the prices 9990 to 9993 on from it.
+    /// The customer 192.0.2.1 gets the first and the last, and 192.0.2.2 the others.
+    pub fn replicas() -> System {
+        let mut system = System::with_services(3);
+        let feed = system.accept(0, "198.51.100.7:5000");
+        let links = [1, 2].map(|replica| system.connect(replica, 0, 5001));
+        for (turn, host) in [1, 2, 2, 1].into_iter().enumerate() {
+            let [from_store, to_replica] = links[turn % 2];
+            let customer = system.accept(from_store.service, &format!("192.0.2.{host}:400{turn}"));
+            system.receive(feed, format!("999{turn}").as_bytes(), Route::to(to_replica));
+            system.read(from_store, 4, Route::to(customer));
+        }
+        system
+    }
+
     /// Two to four services whose clocks differ, with clients. Their reads cut and join each other's
     /// writes, some bytes are never read, and ports are used again after a while.
     pub fn random(seed: u64) -> System {

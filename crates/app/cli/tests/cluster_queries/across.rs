@@ -432,3 +432,21 @@ async fn a_run_whose_saves_lag_makes_a_flow_incomplete_and_one_that_is_idle_does
     eventually("the flow is complete again", is_whole).await;
     assert_eq!(site.run("recordings dismiss new", "").await.status.code(), Some(2));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_of_a_sorted_flow_go_through_all_its_recordings() {
+    let site = Site::start(1).await;
+    let ids = upload(&site, &System::replicas(), "shop").await;
+    let (query, across) = (from_the_feed(), across(Direction::Sinks));
+    let id = site.client.submit_across(&ids[0], &query, across, false).await.unwrap().id;
+    let events = format!("/v1/queries/{id}/events?side=output&order=latest");
+    let AnswerEvents { listed, .. } = json(&site.client, &events).await;
+    let texts = Vec::from_iter(listed.iter().map(|it| hex::decode(&it.hex).unwrap()));
+    assert_eq!(texts, [b"9993", b"9992", b"9991", b"9990"]);
+    for (place, last) in listed.iter().enumerate() {
+        let (number, recording) = (last.number.0, last.recording.as_ref().unwrap());
+        let rest: AnswerEvents =
+            json(&site.client, &format!("{events}&after={number}&after_in={recording}")).await;
+        assert_eq!((rest.skipped.0, &rest.listed[..]), (place as u64 + 1, &listed[place + 1..]));
+    }
+}

@@ -80,6 +80,27 @@ fn a_reply_is_traced_through_three_services_to_a_feed_and_the_feed_to_its_custom
 }
 
 #[test]
+fn the_ends_in_several_recordings_are_sorted_and_grouped_by_their_times() {
+    let folder = recorded(&System::replicas().guests(), &["store", "east", "west"]);
+    let ends = |options: &str| {
+        let flow = "contrail sinks store --input 0- --text 999 --across --outside 0.0.0.0/0 --json";
+        folder.json(&format!("{flow} {options}"))["outputs"].take()
+    };
+    let in_time = ["east 9990", "west 9991", "east 9992", "west 9993"];
+    assert_eq!(spelled(&ends("--sort earliest")["listed"]), in_time);
+    assert_eq!(
+        spelled(&ends("--sort latest --limit 3")["listed"]),
+        [3, 2, 1].map(|it| in_time[it])
+    );
+    let groups = ends("--group peer")["groups"].take();
+    let firsts = groups.as_array().unwrap().iter().map(|it| [&it["name"], &it["recording_name"]]);
+    assert_eq!(
+        json!(Vec::from_iter(firsts)),
+        json!([["192.0.2.1", "east"], ["192.0.2.2", "west"]])
+    );
+}
+
+#[test]
 fn a_listener_declares_its_own_clients_as_outside() {
     let folder = Folder::new();
     let (kit, source) = ("../../../guests/kit/cc", "tests/cluster_queries/relay.c");

@@ -139,9 +139,15 @@ impl FlowReader<'_> {
             let open = |id| recordings[&id].open().map_err(ViewError);
             sifting.deadline = Some(super::investigation::sifting_deadline());
             let mut listed = Vec::new();
-            let list = |SiftedPart { recording, name, involved, sifting }: SiftedPart<'_>| {
+            let list = |SiftedPart { recording, name, mut involved, sifting }: SiftedPart<'_>| {
+                if let Some(&(last, _)) = listed.get(sifting.limit - 1) {
+                    involved.listed.retain(|it| sifting.rank(it) < last);
+                }
+                let ranks = involved.listed.iter().map(|it| sifting.rank(it));
                 let excerpts = involved.excerpts(&recording, chosen.side, &sifting)?;
-                listed.extend(excerpts.into_iter().map(|it| it.of(name)));
+                listed.extend(ranks.zip(excerpts.into_iter().map(|it| it.of(name))));
+                listed.sort_unstable_by_key(|&(rank, _)| rank);
+                listed.truncate(sifting.limit);
                 Ok(())
             };
             let totals = flow.sift(chosen, &sifting, &names, open, list)?;
@@ -154,7 +160,7 @@ impl FlowReader<'_> {
                 matching: Big(totals.matching),
                 unknown_peers: Big(totals.unknown_peers),
                 skipped: Big(totals.skipped),
-                listed,
+                listed: listed.into_iter().map(|(_, excerpt)| excerpt).collect(),
                 groups: totals.groups,
                 cut_short: totals.cut_short || !(takes_partial || flow.is_complete()),
             })

@@ -167,6 +167,7 @@ fn sifting_of(request: AnswerEventsRequest) -> Result<Sifting, ApiError> {
     let sifting = Sifting {
         filter: event_filter(contains, matches, matching, peer)?,
         order: request.order.unwrap_or_default(),
+        merges_recordings: request.order.is_some(),
         within: request.within,
         after: request.after.map(|number| EventNumber(number.0)),
         lists_every_group: true,
