@@ -239,8 +239,9 @@ impl Options {
         let term =
             Term { events: numbers, bytes: self.bytes.unwrap_or(Range::ALL), ..Term::EVERYTHING };
         let first = first_selected(recording, side, term)?;
+        let ignore_case = self.sift.ignores_case();
         if let Some(expression) = self.pattern.clone() {
-            let pattern = SourcePattern { expression, ignore_case: false, may_widen: false };
+            let pattern = SourcePattern { expression, ignore_case, may_widen: false };
             let selector = matching_sources(recording, &Selector { terms: vec![term] }, &pattern)?;
             let missing = || bad_input(anyhow!("the pattern matches nothing in those inputs"));
             let first =
@@ -256,7 +257,7 @@ impl Options {
             });
         };
         let room = self.local.resources.room_for_an_event();
-        let mut terms = text.terms(recording, side, numbers, room)?;
+        let mut terms = text.terms(recording, side, numbers, ignore_case, room)?;
         let missing = || match numbers.first == numbers.last {
             true => anyhow!("{side} {} does not contain {text}", numbers.first),
             false => anyhow!("none of those {side}s contains {text}"),

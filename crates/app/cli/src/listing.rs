@@ -44,7 +44,7 @@ pub(crate) struct Search {
     #[arg(long, alias = "regex", value_name = "REGEX", conflicts_with = "contains")]
     #[arg(allow_hyphen_values = true)]
     matches: Option<String>,
-    /// Ignore case in texts and regular expressions that filter or group events
+    /// Ignore case in all texts and regular expressions
     #[arg(long, short = 'i')]
     ignore_case: bool,
     /// Match --contains only as whole words. The first such search builds an index for later ones
@@ -160,6 +160,10 @@ impl Search {
 }
 
 impl Sift {
+    pub(crate) fn ignores_case(&self) -> bool {
+        self.search.ignore_case
+    }
+
     /// `room` is the memory for one event.
     pub(crate) fn sifting(&self, style: &Style, room: u64) -> anyhow::Result<Sifting> {
         let sifting = Sifting {

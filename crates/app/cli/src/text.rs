@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use anyhow::anyhow;
 use contrail_machine::Event;
 use contrail_query::{Grain, Range, Selector, Term};
-use contrail_recording::{Needle, Recording, Side, occurrences};
+use contrail_recording::{Matching, Needle, Recording, Side};
 use contrail_views::{split_texts, unescaped};
 
 use crate::{exit::bad_input, listing::check_room};
@@ -40,19 +40,22 @@ impl Text {
         recording: &Recording,
         side: Side,
         numbers: Range,
+        ignores_case: bool,
         room: u64,
     ) -> anyhow::Result<Vec<Term>> {
+        let matching = Matching { ignores_case, whole_words: false };
+        let needle = Needle::new(self.0.clone(), None, matching);
+        let needle = needle.map_err(|problem| bad_input(anyhow!(problem)))?;
         let (mut terms, mut reader) = (Vec::new(), recording.event_bytes(side));
         let selector = Selector { terms: vec![Term { events: numbers, ..Term::EVERYTHING }] };
-        for hit in recording.search(side, &selector, &self.0) {
+        for hit in recording.find(side, &selector, &needle) {
             let event = hit?.event;
             check_room(side, &event, event.len.into(), room)?;
-            occurrences(&self.0, reader.of(&event)?)
+            needle
+                .runs_in(reader.of(&event)?)
                 .try_for_each(|bytes| self.add(&mut terms, &event, bytes))?;
         }
-        for parts in
-            split_texts(recording, side, Grain::Event, &[numbers], &Needle::Text(self.0.clone()))
-        {
+        for parts in split_texts(recording, side, Grain::Event, &[numbers], &needle) {
             parts?.iter().try_for_each(|part| self.add(&mut terms, &part.event, part.offsets))?;
         }
         terms.sort_by_key(|term| term.events);

@@ -30,6 +30,8 @@ use contrail_recording::{
 
 use self::asked::Asked;
 pub use self::framed::Framing;
+use self::names::Wanted;
+pub(crate) use self::names::are_alike;
 pub use self::names::{BETWEEN_ALTERNATIVES, EXPIRED_VALUES, NO_MATCH, UNKNOWN_VALUE};
 use self::stream::Division;
 use self::unframed::Carried;
@@ -84,7 +86,8 @@ impl Fields {
         expression: &Expression,
         sifting: &Sifting,
     ) -> Result<Option<Fields>, Error> {
-        let asked = Asked::new(sifting.within.as_deref());
+        let wanted = sifting.within.as_deref().map(|it| Wanted::new(it, sifting.ignores_case));
+        let asked = Asked::new(wanted);
         Fields::assign((recording, side), events, marks, expression, sifting, asked)
     }
 

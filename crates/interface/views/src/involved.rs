@@ -11,7 +11,7 @@ use contrail_query::{Grain, Observed, Query, Range, RunSet};
 use contrail_recording::{Error, Expression, Recording, Side, identities, regular_expression};
 
 use crate::ends::RunWalk;
-use crate::fields::{Fields, Framing};
+use crate::fields::{Fields, Framing, are_alike};
 use crate::requests::last_before;
 use crate::sieve::{Groups, Sieve};
 use crate::{EVENTS_PER_CLOCK_READING, Ends, EventFilter, Fit, Obstacle, Stop, excerpt};
@@ -40,6 +40,8 @@ pub struct Sifting {
     pub field_reach: Option<u64>,
     /// Only the events of the group that has this name match.
     pub within: Option<String>,
+    /// In that name.
+    pub ignores_case: bool,
     /// The list begins after this event.
     pub after: Option<EventNumber>,
     /// In place of `after`, for an event that may be another recording's.
@@ -367,7 +369,12 @@ impl Involved {
                 && sieve.passes(&marked.event)?
                 && match &mut fields {
                     Some(fields) => fields.count(&marked.event),
-                    None => within.is_none() || sieve.group_of(&marked.event)? == sifting.within,
+                    None => {
+                        within.is_none()
+                            || sieve
+                                .group_of(&marked.event)?
+                                .is_some_and(|it| sifting.is_within(&it))
+                    }
                 }
             {
                 self.listed.push(marked);
@@ -401,7 +408,7 @@ impl Sifting {
             }
             (grouping, None) => grouping,
         };
-        Ok(Sifting { grouping, field, ..self })
+        Ok(Sifting { grouping, field, ignores_case, ..self })
     }
 
     /// Frames the field's messages by a `preset`, or by expressions for the first lines of requests and of replies.
@@ -431,7 +438,7 @@ impl Sifting {
     }
 
     pub(crate) fn is_within(&self, group: &str) -> bool {
-        self.within.as_ref().is_none_or(|wanted| wanted == group)
+        self.within.as_ref().is_none_or(|wanted| are_alike([wanted, group], self.ignores_case))
     }
 
     /// The field's values for the events that hold any of the `runs` and pass the `sieve`.

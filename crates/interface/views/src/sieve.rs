@@ -149,7 +149,7 @@ impl Groups {
         }
         let has_room = (self.counts.len() as u64) < self.most
             || self.counts.contains_key(&name)
-            || sifting.within.as_ref() == Some(&name);
+            || sifting.within.is_some() && sifting.is_within(&name);
         let name = if has_room { name } else { OTHER_GROUPS.into() };
         let is_within = sifting.is_within(&name);
         self.counts.entry(name).or_default().add(Tally::of(event.number));

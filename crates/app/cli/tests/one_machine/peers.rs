@@ -208,6 +208,24 @@ fn a_search_takes_a_regular_expression_a_peer_and_any_case() {
 }
 
 #[test]
+fn case_is_also_ignored_in_what_is_asked_about_and_in_a_groups_name() {
+    let folder = shop_whose_greetings_end_with("\n");
+    for (option, counts) in [("", [2, 2, 0, 0]), ("--ignore-case", [3, 3, 1, 1])] {
+        let questions = [
+            "--text Customer",
+            "--pattern Customer",
+            r"--text 9999 --peer 0.0.0.0/0 --field 'r: (\w+)' --within BOB",
+            "--text ada --group word --within CUSTOMER",
+        ];
+        let matching = |question| {
+            let command = format!("contrail sinks rec --input 0- --json {question} {option}");
+            folder.json(&command)["outputs"]["matching"].take()
+        };
+        assert_eq!(questions.map(matching), counts, "{option}");
+    }
+}
+
+#[test]
 fn a_search_for_whole_words_passes_over_longer_words() {
     let folder = shop();
     assert_eq!(found(&folder, "--contains customer --whole-word"), ["customer: Bob\x1b"]);

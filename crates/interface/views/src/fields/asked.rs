@@ -29,8 +29,8 @@ struct Block {
 }
 
 impl Asked {
-    pub(super) fn new(within: Option<&str>) -> Asked {
-        Asked { within: within.map(Wanted::new), ..Asked::default() }
+    pub(super) fn new(within: Option<Wanted>) -> Asked {
+        Asked { within, ..Asked::default() }
     }
 
     pub(super) fn keeping_parts() -> Asked {

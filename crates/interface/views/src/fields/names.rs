@@ -26,20 +26,21 @@ pub(super) struct Wanted {
     pub(super) is_one_of_many: bool,
     /// It may be a value's name, the value itself, or the value with the escapes of a search.
     names: Vec<String>,
+    ignores_case: bool,
 }
 
 impl Wanted {
-    pub(super) fn new(typed: &str) -> Wanted {
+    pub(super) fn new(typed: &str, ignores_case: bool) -> Wanted {
         let one_of_many = typed.strip_suffix(OR_OTHERS);
         let mut names = vec![one_of_many.unwrap_or(typed).to_owned()];
         if one_of_many.is_none() && !RESERVED.contains(&typed) {
             names.extend([name_of(typed.as_bytes()), name_of(&unescaped(typed))]);
         }
-        Wanted { typed: typed.into(), is_one_of_many: one_of_many.is_some(), names }
+        Wanted { typed: typed.into(), is_one_of_many: one_of_many.is_some(), names, ignores_case }
     }
 
     pub(super) fn is_value(&self, name: &str) -> bool {
-        self.names.iter().any(|own| own == name)
+        self.names.iter().any(|own| are_alike([own, name], self.ignores_case))
     }
 
     /// Tells the group `ann or bob` from the value `Smith or Sons`.
@@ -48,6 +49,10 @@ impl Wanted {
         parts().count() > 1
             && (parts().any(|it| RESERVED.contains(&it)) || parts().all(is_known_value))
     }
+}
+
+pub(crate) fn are_alike([one, other]: [&str; 2], ignores_case: bool) -> bool {
+    one == other || ignores_case && one.to_uppercase() == other.to_uppercase()
 }
 
 pub(super) fn name_of(value: &[u8]) -> String {

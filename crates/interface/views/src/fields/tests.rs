@@ -392,7 +392,7 @@ fn a_value_that_has_expired_could_be_any() {
     let mut values = Values::new(u64::MAX);
     let ann = values.value(Some(b"ann")).unwrap();
     let alternatives = values.list(&[values::Value::EXPIRED, ann]).unwrap();
-    let bob = names::Wanted::new("bob");
+    let bob = names::Wanted::new("bob", false);
     assert!(values.is_within(alternatives, &bob));
     let groups = values.groups(HashMap::from([(alternatives, Tally::default())]), Some(&bob));
     assert_eq!(Vec::from_iter(groups.keys()), ["ann or (expired)"]);
