@@ -6,6 +6,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -62,6 +63,22 @@ def test_threads_that_see_one_node_fail_all_move_to_the_next(serve: Serve) -> No
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(lambda _: client.recordings(), range(2))) == [[], []]
     assert len(tries) == 2
+
+
+def test_a_long_call_outlasts_nodes_that_fail_after_minutes_of_work(
+    serve: Serve, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    now = [1.0]
+    clock = SimpleNamespace(monotonic=lambda: now[0], sleep=lambda _: None)
+    monkeypatch.setattr("contrail.transport.time", clock)
+
+    def failing_twice(path: str) -> tuple[int, object]:
+        if path == "/readyz" or now[0] > 600:
+            return 200, {"recordings": []}
+        now[0] += 300
+        return 503, {"code": "unavailable", "message": "away"}
+
+    assert contrail.Client([serve(failing_twice)], "token").recordings() == []
 
 
 def test_a_long_call_leaves_a_node_that_has_frozen(serve: Serve) -> None:

@@ -32,6 +32,10 @@ HEAD_START_DOUBLINGS_MAX = 5
 RACE_STAGGER_SECONDS = 0.05
 RACE_ENTRANTS_MAX = 16
 HEALTH_SILENCE_SECONDS = 10.0
+LONG_ATTEMPT_SECONDS = 60
+"""A node that kept a request for longer was working on it, so the time for retries begins anew."""
+FRESH_STARTS_MAX = 10
+"""A request that outlasts so many nodes may be what stops them."""
 RETRY_PAUSE_SECONDS = 0.2
 PIECES_READ_AHEAD = 16
 PASSING_ERRORS = ("busy", "unavailable")
@@ -111,12 +115,15 @@ class Transport:
 
     def call(self, method: str, path: str, **options: Any) -> Any:
         """The reply's JSON. `options` are those of `open`."""
-        failing_since = None
+        failing_since, fresh_starts = None, FRESH_STARTS_MAX
         while True:
+            began = time.monotonic()
             try:
                 with self.open(method, path, **options) as reply:
                     return json.loads(b"".join(reply.iter_bytes()) or "null")
             except ContrailError as error:
+                if fresh_starts and time.monotonic() - began > LONG_ATTEMPT_SECONDS:
+                    failing_since, fresh_starts = None, fresh_starts - 1
                 failing_since = failing_since or time.monotonic()
                 self.recover(error, failing_since)
 

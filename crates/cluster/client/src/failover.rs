@@ -25,6 +25,8 @@ use crate::connections::{CONNECT_TIMEOUT, Connections};
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a node that answers pings may take over an ordinary request.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A request that outlasts so many nodes may be what stops them.
+const FRESH_STARTS_MAX: u32 = 10;
 const BULK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(300);
 /// Each node's head start over the next in the race of health checks.
 const RACE_STAGGER: Duration = Duration::from_millis(50);
@@ -59,6 +61,8 @@ pub struct Client {
     connections: Arc<Connections>,
     chosen: Arc<Mutex<Choice>>,
     retry_timeout: Duration,
+    /// How often a request's time for retries may begin anew.
+    fresh_starts: u32,
 }
 
 /// One node, for building a request to it.
@@ -110,6 +114,8 @@ struct FailedAttempt {
 struct RetryPolicy {
     deadline: Instant,
     backoff: Backoff,
+    retry_timeout: Duration,
+    fresh_starts: u32,
 }
 
 /// Asks one node after another whether it is ready.
@@ -132,7 +138,7 @@ impl Client {
 
     fn over(connections: Connections) -> Client {
         let (connections, chosen) = (Arc::new(connections), Arc::new(Mutex::new(Choice::Open(0))));
-        Client { connections, chosen, retry_timeout: RETRY_TIMEOUT }
+        Client { connections, chosen, retry_timeout: RETRY_TIMEOUT, fresh_starts: 0 }
     }
 
     fn node(&self, index: usize) -> Node {
@@ -141,6 +147,11 @@ impl Client {
 
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Client {
         Client { retry_timeout, ..self }
+    }
+
+    /// For a request that a node may work on for minutes. That work takes none of its time for retries.
+    pub(crate) fn for_long_request(&self) -> Client {
+        Client { fresh_starts: FRESH_STARTS_MAX, ..self.clone() }
     }
 
     /// A client that starts at another node, so that parallel transfers do not all use one.
@@ -235,7 +246,7 @@ impl Client {
     }
 
     fn retry_policy(&self) -> RetryPolicy {
-        RetryPolicy { deadline: Instant::now() + self.retry_timeout, backoff: RETRY_BACKOFF }
+        RetryPolicy::new(self.retry_timeout, self.fresh_starts)
     }
 
     fn unreachable(&self, generation: u64, problem: String) -> FailedAttempt {
@@ -377,6 +388,13 @@ impl Watch {
     }
 }
 
+impl RetryPolicy {
+    fn new(retry_timeout: Duration, fresh_starts: u32) -> RetryPolicy {
+        let deadline = Instant::now() + retry_timeout;
+        RetryPolicy { deadline, backoff: RETRY_BACKOFF, retry_timeout, fresh_starts }
+    }
+}
+
 impl Policy<FailedAttempt> for RetryPolicy {
     fn endpoint_count(&self) -> usize {
         1
@@ -391,7 +409,10 @@ impl Policy<FailedAttempt> for RetryPolicy {
         None
     }
 
-    fn on_error(&mut self, _: &Attempt, failed: &FailedAttempt) -> OnError {
+    fn on_error(&mut self, attempt: &Attempt, failed: &FailedAttempt) -> OnError {
+        if self.fresh_starts > 0 && attempt.started_at.elapsed() > ATTEMPT_TIMEOUT {
+            *self = RetryPolicy::new(self.retry_timeout, self.fresh_starts - 1);
+        }
         if failed.has_remedy {
             return OnError::RetryAfter(Duration::ZERO);
         }
@@ -508,6 +529,29 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_request_outlasts_nodes_that_die_after_minutes_of_work() {
+        let attempts = async |seconds_of_work: u64| {
+            let mut count = 0;
+            let die = |_| {
+                count += 1;
+                sleep(Duration::from_secs(seconds_of_work)).map(|()| {
+                    let error = Error::Unreachable("the node has died".into());
+                    Err::<(), _>(FailedAttempt {
+                        error,
+                        has_remedy: false,
+                        least_pause: Duration::ZERO,
+                    })
+                })
+            };
+            _ = contrail_failover::run(RetryPolicy::new(RETRY_TIMEOUT, FRESH_STARTS_MAX), die)
+                .await;
+            count
+        };
+        assert_eq!(attempts(300).await, FRESH_STARTS_MAX + 1);
+        assert_eq!(attempts(16).await, 4);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_that_is_half_sent_leaves_only_a_node_that_keeps_losing() {

@@ -89,7 +89,8 @@ impl Client {
     /// With its parts. It waits for the query to end, through any failover.
     pub async fn flow(&self, id: &str) -> Result<FlowSummary, Error> {
         let (path, request) = (query_path(id, "/flow"), FlowRequest { parts: Some(true) });
-        self.json(|node| node.stream(&path).query(&request)).await
+        let client = self.for_saved_query().for_long_request();
+        client.json(|node| node.stream(&path).query(&request)).await
     }
 
     async fn post(&self, body: &NewQuery, key: &str) -> Result<QueryStatus, Error> {
@@ -126,7 +127,7 @@ impl Client {
         request: ExplanationRequest,
     ) -> Result<Explanation, Error> {
         let path = format!("/v1/recordings/{recording}/explanation");
-        self.json(|node| node.stream(&path).query(&request)).await
+        self.for_long_request().json(|node| node.stream(&path).query(&request)).await
     }
 
     pub async fn search_events(

@@ -55,6 +55,10 @@ pub enum Piece<Rows = Bytes> {
 }
 
 impl Client {
+    pub(crate) fn for_saved_query(&self) -> Client {
+        self.clone().with_retry_timeout(self.retry_timeout().saturating_mul(RETRY_TIMEOUT_FACTOR))
+    }
+
     /// The rows whose sink is above `after`. Nothing is sent before the first [`Results::next`].
     pub fn results(&self, id: &str, after: Option<u64>) -> Results {
         self.results_in(id, SinkRange { after: after.map(Big), through: None })
@@ -63,9 +67,7 @@ impl Client {
     /// The same for any range of sinks.
     pub fn results_in(&self, id: &str, range: SinkRange) -> Results {
         Results {
-            client: self
-                .clone()
-                .with_retry_timeout(self.retry_timeout().saturating_mul(RETRY_TIMEOUT_FACTOR)),
+            client: self.for_saved_query(),
             path: query_path(id, "/results"),
             range,
             response: None,
