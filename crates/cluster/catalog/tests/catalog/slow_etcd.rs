@@ -4,11 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use contrail_catalog::Catalog;
+use contrail_etcd::{Txn, TxnOp};
 use contrail_settings::Durability;
 
 use crate::etcd_link::EtcdLink;
 use crate::fixture::Fixture;
-use crate::trust::{assert_rebuilding, new_node, verdict};
+use crate::trust::{assert_rebuilding, verdict};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_does_not_ask_the_store_at_each_look_at_a_slow_etcd() {
@@ -28,11 +29,11 @@ async fn a_node_does_not_ask_the_store_at_each_look_at_a_slow_etcd() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn requests_that_are_refused_for_a_rebuild_cause_at_most_ten_looks_a_second() {
-    let fixture = Fixture::start().await;
-    fixture.catalog.leave_mark().await.unwrap();
-    fixture.restore(Vec::new()).await;
-    let node = new_node(&fixture);
-    assert_rebuilding(&node).await;
+    let Fixture { catalog: node, etcd, .. } = &Fixture::with_one_member().await;
+    verdict(node).await.unwrap();
+    let job = TxnOp::put("/contrail/catalog/rebuild", "a recovery", None);
+    etcd.txn(Txn::new().and_then([job])).await.unwrap();
+    assert_rebuilding(node).await;
     let began = Instant::now();
     for _ in 0..20 {
         node.check_etcd().await.unwrap_err();
