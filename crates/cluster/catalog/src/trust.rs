@@ -317,7 +317,7 @@ impl Catalog {
             TxnOp::get(REBUILDER_KEY, None),
             // The bare prefix is no key, so a node that may not sign reads no voucher.
             TxnOp::get(VOUCHERS, first(VOUCHERS_PER_LOOK_MAX).filter(|_| may_sign)),
-            TxnOp::get(OUTAGES, first(1).filter(|_| may_sign)),
+            TxnOp::get(OUTAGES, first(1)),
             TxnOp::get(PENDING_REVOCATIONS, first(1)),
             TxnOp::get(DOUBT_KEY, None),
         ];
@@ -344,6 +344,9 @@ impl Catalog {
         if let Some(newest) = newest.iter().flatten().find_map(Mark::decode) {
             self.trust.replace_mark(known, Some(newest));
         }
+        if let Some(latest) = outages.first() {
+            tokio::spawn(self.clone().deny_outages(latest.clone()));
+        }
         if !pending.is_empty() {
             self.trust.pending_revocations.notify_one();
         }
@@ -358,9 +361,6 @@ impl Catalog {
             for voucher in vouchers.iter().filter(|voucher| voucher.value() == UNSIGNED.as_bytes())
             {
                 tokio::spawn(self.clone().sign(voucher.clone()));
-            }
-            if let Some(latest) = outages.first() {
-                tokio::spawn(self.clone().deny_outages(latest.clone()));
             }
         }
         *self.trust.believed_era.lock().unwrap() = (Era::of(response.revision()), era_changes);
