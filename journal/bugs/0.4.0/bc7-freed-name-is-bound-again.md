@@ -11,4 +11,4 @@ Storing the deletion when a node notices it would be wrong, since a key that etc
 
 **Cost.** A key that is deleted by hand is still bound again by a rebuild.
 
-**Test.** `a_name_that_is_released_stays_free_when_etcd_is_lost`.
+**Tests.** `a_name_that_is_released_stays_free_when_etcd_is_lost`, and `the_command_releases_exactly_the_name_that_it_is_given`, since the first version of the command mangled addresses.

@@ -62,7 +62,11 @@ impl Client {
 
     /// Lets the next account that signs on as `user` have that name.
     pub async fn release_name(&self, user: &str) -> Result<(), Error> {
-        let path = format!("/v1/accounts/{}", crate::queries::in_path(user));
+        let escape = |byte: u8| match byte.is_ascii_alphanumeric() || b"._-+@'".contains(&byte) {
+            true => char::from(byte).to_string(),
+            false => format!("%{byte:02X}"),
+        };
+        let path = format!("/v1/accounts/{}", String::from_iter(user.bytes().map(escape)));
         self.exchange(|node| node.request(Method::DELETE, &path), reqwest::Response::bytes)
             .await
             .map(drop)

@@ -153,3 +153,15 @@ async fn a_stream_stands_still_without_etcd(site: &Site) {
     let rest = within_limit("the stream goes on", reading).await.unwrap();
     assert!(rest.contains("2099999") || sends_reader_away(&rest));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_command_releases_exactly_the_name_that_it_is_given() {
+    let site = Site::start(1).await;
+    let (key, account) = ("/contrail/subjects/ann+x@example.com", r#"{"issuer":"i","sub":"1"}"#);
+    site.etcd_put(key, account).await;
+    let refusal = site.run("token release-name ann+x@example.com?y", "").await;
+    assert_eq!(refusal.status.code(), Some(2), "{refusal:?}");
+    site.ok("token release-name ann+x@example.com", "").await;
+    let found = crate::access::connect_to_etcd(&site).await.get(key).await.unwrap().unwrap();
+    assert_eq!(found.json::<serde_json::Value>().unwrap()["issuer"], "");
+}
