@@ -4,8 +4,10 @@
 
 **Cause.** The recorder closed the socket once the kernel had the bytes. The server's session tickets then met a closed socket, and Linux reset the connection and dropped what it still held.
 
-**Fix.** A dialled connection whose server has sent no text yet is only shut down. It stays open until the server ends it, for as long as any closed connection may linger. Tickets come before text, so any other connection closes as before.
+**Fix.** A dialled connection whose server has sent no text yet is only shut down. It stays open until the tickets have come, the server has ended it, or two seconds have passed. Tickets come before text, so any other connection closes as before.
 
-**Cost.** A server that never ends such a connection holds a socket for six minutes, and delays the exit of a guest that ends by itself by up to a minute. A recorder that is killed meanwhile can still lose those bytes.
+**A first fix was worse (DA1, DA2).** It waited for the server's end, for up to six minutes. The tester of the recorder's fixes found that 2,000 connections to a stuck server then slowed a service from 32,000 requests a second to 43, and that a crashed service waited a minute for one.
 
-**Test.** `a_closed_connection_stays_open_for_the_servers_tickets_until_that_has_ended`.
+**What remains.** Bytes that the kernel still holds can be lost if the tickets come over two seconds after the close, or if the recorder is killed before them.
+
+**Test.** `a_closed_connection_stays_open_for_the_servers_tickets_but_only_briefly`.

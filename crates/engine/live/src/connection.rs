@@ -26,6 +26,10 @@ const MOST_UNACKNOWLEDGED_BYTES: usize = 128 << 10;
 /// Linux charges a socket's buffer for each segment's `sk_buff` and headers too, which take up to
 /// 1,280 bytes on common kernels.
 const SEGMENT_OVERHEAD_BYTES: usize = 1536;
+/// A TLS server sends its session tickets one round trip after the handshake, if it sends any.
+const TICKET_PATIENCE: Duration = Duration::from_secs(2);
+/// It sends one right after the other.
+const TICKETS_SPAN: Duration = Duration::from_millis(50);
 
 /// Dropping it closes it. Its peer gets a reset, and not a clean end, if any bytes were still unsent.
 #[derive(Debug)]
@@ -280,12 +284,21 @@ impl Connection {
 
     /// Whether its socket must stay open, though the guest has closed it.
     pub(crate) fn must_linger(&self) -> bool {
-        self.has_unsent() || self.expects_tickets && !self.input_has_ended && self.failure.is_none()
+        self.has_unsent() || self.awaits_tickets(TICKET_PATIENCE)
     }
 
-    /// Its peer's end, which would show that no tickets are to come, has been awaited for `span` at most.
-    pub(crate) fn expect_tickets_for(&mut self, span: Duration) {
-        self.expects_tickets &= self.progressed_at.elapsed() < span;
+    /// Whether tickets may still come, if the server has `patience` for them from the guest's last bytes on.
+    pub(crate) fn awaits_tickets(&self, patience: Duration) -> bool {
+        let first_came = self.tls.as_ref().and_then(|tls| tls.first_record_at());
+        self.expects_tickets
+            && !self.input_has_ended
+            && self.failure.is_none()
+            && self.progressed_at.elapsed() < patience.min(TICKET_PATIENCE)
+            && first_came.is_none_or(|at| at.elapsed() < TICKETS_SPAN)
+    }
+
+    pub(crate) fn give_up_tickets(&mut self) {
+        self.expects_tickets = false;
     }
 
     /// Whether a third of the socket's buffer is free. If not, an event will say when it is.

@@ -4,6 +4,7 @@ use std::{
     io::{self, ErrorKind, Read, Write},
     path::Path,
     sync::Arc,
+    time::Instant,
 };
 
 use mio::net::TcpStream;
@@ -29,7 +30,11 @@ pub struct TlsClient {
 }
 
 #[derive(Debug)]
-pub(crate) struct Session(rustls::Connection);
+pub(crate) struct Session {
+    connection: rustls::Connection,
+    /// When the peer's first bytes after the handshake were read.
+    first_record_at: Option<Instant>,
+}
 
 impl TlsServer {
     /// Both files are PEM. The first has the whole chain.
@@ -44,7 +49,7 @@ impl TlsServer {
     }
 
     pub(crate) fn session(&self) -> io::Result<Session> {
-        Ok(Session(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into()))
+        Ok(Session::new(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into()))
     }
 }
 
@@ -68,7 +73,7 @@ impl TlsClient {
 
     pub(crate) fn session(&self) -> io::Result<Session> {
         let connection = ClientConnection::new(self.config.clone(), self.name.clone());
-        Ok(Session(connection.map_err(io::Error::other)?.into()))
+        Ok(Session::new(connection.map_err(io::Error::other)?.into()))
     }
 }
 
@@ -81,12 +86,20 @@ fn builder<S: ConfigSide>(
 
 /// Every call does what the socket allows without waiting. A breach of TLS is `InvalidData`.
 impl Session {
+    fn new(connection: rustls::Connection) -> Session {
+        Session { connection, first_record_at: None }
+    }
+
+    pub(crate) fn first_record_at(&self) -> Option<Instant> {
+        self.first_record_at
+    }
+
     pub(crate) fn is_handshaking(&self) -> bool {
-        self.0.is_handshaking()
+        self.connection.is_handshaking()
     }
 
     pub(crate) fn has_unsent(&self) -> bool {
-        self.0.wants_write()
+        self.connection.wants_write()
     }
 
     /// Goes on with the handshake, even if the guest does not want to read, and sends what is encrypted.
@@ -105,7 +118,7 @@ impl Session {
     /// Like a socket's own `read`. An end that TLS has not announced may be forged, and is a reset.
     pub(crate) fn read(&mut self, socket: &TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
         loop {
-            match self.0.reader().read(buffer) {
+            match self.connection.reader().read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => _ = self.receive(socket)?,
                 outcome => return outcome.map_err(|_| ErrorKind::ConnectionReset.into()),
             }
@@ -118,19 +131,22 @@ impl Session {
         if self.is_handshaking() || self.has_unsent() {
             return Err(ErrorKind::WouldBlock.into());
         }
-        let count = self.0.writer().write(&bytes[..bytes.len().min(RECORD_BYTES_MAX)])?;
+        let count = self.connection.writer().write(&bytes[..bytes.len().min(RECORD_BYTES_MAX)])?;
         self.flush(socket).map(|()| count)
     }
 
     /// Tells the peer that no more will come. It may be repeated.
     pub(crate) fn end(&mut self, socket: &TcpStream) -> io::Result<()> {
-        self.0.send_close_notify();
+        self.connection.send_close_notify();
         self.flush(socket)
     }
 
     fn receive(&mut self, mut socket: &TcpStream) -> io::Result<usize> {
-        let count = self.0.read_tls(&mut socket)?;
-        let outcome = self.0.process_new_packets();
+        let count = self.connection.read_tls(&mut socket)?;
+        if !self.is_handshaking() {
+            self.first_record_at.get_or_insert_with(Instant::now);
+        }
+        let outcome = self.connection.process_new_packets();
         // The answer, or the alert that says what was wrong. A failure shows again at the next write.
         _ = self.flush(socket);
         outcome.map(|_| count).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
@@ -138,7 +154,7 @@ impl Session {
 
     fn flush(&mut self, mut socket: &TcpStream) -> io::Result<()> {
         while self.has_unsent() {
-            match self.0.write_tls(&mut socket) {
+            match self.connection.write_tls(&mut socket) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 outcome => _ = outcome?,
             }

@@ -45,23 +45,31 @@ fn a_request_that_comes_with_the_end_of_the_handshake_is_read_with_no_further_ev
 }
 
 #[test]
-fn a_closed_connection_stays_open_for_the_servers_tickets_until_that_has_ended() {
-    let (mut client, mut server) = client_and_server();
-    finish_clients_handshake(&mut client, &mut server);
-    client.send(b"order");
-    client.end_output(Output::Closed);
-    assert!(client.must_linger() && !client.has_unsent());
+fn a_closed_connection_stays_open_for_the_servers_tickets_but_only_briefly() {
+    for does_server_read in [true, false] {
+        let (mut client, mut server) = client_and_server();
+        finish_clients_handshake(&mut client, &mut server);
+        client.send(b"order");
+        client.end_output(Output::Closed);
+        // However slowly this test runs, no time has passed since the close.
+        client.progressed_at += Duration::from_secs(3600);
+        assert!(client.must_linger() && !client.has_unsent());
 
-    let (mut text, mut buffer) = (Vec::new(), [0; 9]);
-    while !server.input_has_ended {
-        if let Some(Input::Bytes(bytes)) = server.read(&mut buffer) {
-            text.extend(bytes);
+        if does_server_read {
+            let (mut text, mut buffer) = (Vec::new(), [0; 9]);
+            while !server.input_has_ended {
+                if let Some(Input::Bytes(bytes)) = server.read(&mut buffer) {
+                    text.extend(bytes);
+                }
+            }
+            assert_eq!((&text[..], server.failure), (&b"order"[..], None));
+            while client.tls.as_ref().unwrap().first_record_at().is_none() {
+                assert!(!client.has_unwanted_input());
+            }
+            std::thread::sleep(TICKETS_SPAN);
+        } else {
+            client.progressed_at = Instant::now() - TICKET_PATIENCE;
         }
-    }
-    assert_eq!((&text[..], server.failure), (&b"order"[..], None));
-    assert!(!client.has_unwanted_input() && client.must_linger());
-    server.end_output(Output::Closed);
-    while client.must_linger() {
-        assert!(!client.has_unwanted_input());
+        assert!(!client.must_linger(), "the server has not ended, and need not");
     }
 }

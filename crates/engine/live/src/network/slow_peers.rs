@@ -75,8 +75,11 @@ impl Network {
             if self.connections.get_mut(&channel).is_some_and(|it| it.is_stuck_for(patience)) {
                 let reason = "it did not take the guest's last bytes in time";
                 self.give_up(channel, reason, &mut Inbox::default());
-            } else {
-                self.connections.entry(channel).and_modify(|it| it.expect_tickets_for(patience));
+            } else if self.connections.get(&channel).is_some_and(Connection::has_unsent) {
+                self.end_output(channel, Output::Closed);
+            } else if !self.connections.get(&channel).is_some_and(|it| it.awaits_tickets(patience))
+            {
+                self.connections.entry(channel).and_modify(Connection::give_up_tickets);
                 self.end_output(channel, Output::Closed);
             }
         }
