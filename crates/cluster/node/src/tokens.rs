@@ -278,12 +278,18 @@ impl Tokens {
             .map_or_else(|| copy.entries_of(user).any(is_later), Entry::stops_work))
     }
 
-    /// This token if it still works, or else that one of its user's which will work longest.
-    pub(crate) async fn valid_one(&self, id: &str, user: &str) -> Result<Option<Token>, ApiError> {
-        let (copy, works) = (self.trusted_copy().await?, |it: &&Entry| it.why_ended().is_none());
-        let lasting = |entry: &&Entry| (entry.token.expires_unix_seconds, entry.token.id.clone());
-        let other = || copy.entries_of(user).filter(works).max_by_key(lasting);
-        Ok(copy.by_id.get(id).filter(works).or_else(other).map(|entry| entry.token.clone()))
+    /// This token if it still works and is admitted, or else that one of its user's which will work longest.
+    pub(crate) async fn valid_one(
+        &self,
+        id: &str,
+        user: &str,
+        admit: impl Fn(Token) -> Option<Token>,
+    ) -> Result<Option<Token>, ApiError> {
+        let copy = self.trusted_copy().await?;
+        let working = |it: &Entry| it.why_ended().is_none().then(|| admit(it.token.clone()))?;
+        let lasting = |token: &Token| (token.expires_unix_seconds, token.id.clone());
+        let other = || copy.entries_of(user).filter_map(working).max_by_key(lasting);
+        Ok(copy.by_id.get(id).and_then(working).or_else(other))
     }
 
     fn copy_if_trusted(&self) -> Option<TableCopy> {

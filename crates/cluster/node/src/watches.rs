@@ -139,7 +139,7 @@ impl Host for Node {
             return Ok(Standing::Revoked);
         }
         let admitted = |token| crate::sign_on::under_settings(self.sessions.as_deref(), token).ok();
-        let token = self.tokens.valid_one(token, user).await?.and_then(admitted);
+        let token = self.tokens.valid_one(token, user, admitted).await?;
         Ok(token.map_or(Standing::Lapsed, Standing::Valid))
     }
 

@@ -183,6 +183,16 @@ pub(crate) async fn hold_up_after(mut steps: u32, mut work: Pin<&mut impl Future
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_is_no_longer_admitted_gives_way_to_another_of_its_user() {
+    let (_cluster, tokens) = &start().await;
+    let stale = session_of_ann(tokens, 7200).await.token.id;
+    let fresh = session_of_ann(tokens, 3600).await.token.id;
+    tokens.list().await.unwrap();
+    let found = tokens.valid_one(&stale, "ann", |token| (token.id != stale).then_some(token));
+    assert_eq!(found.await.unwrap().unwrap().id, fresh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn guessed_tokens_make_a_node_read_etcd_only_so_often() {
     let (_cluster, tokens) = &start().await;
     let mut reads = Vec::new();
