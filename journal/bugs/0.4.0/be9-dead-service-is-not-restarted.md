@@ -6,7 +6,7 @@
 
 **Cause.** Nothing looked at the guest's end before its recording was stored, and only a crash began the recorder's ten seconds.
 
-**Fix.** The end is [told at once](be8-crash-after-a-full-disk-is-not-told.md). Any end of a listening guest that nobody asked for begins the ten seconds. A thread then probes the disk, and ends the process with 1 if a small write hangs for 20 s.
+**Fix.** The end is [told at once](be8-crash-after-a-full-disk-is-not-told.md). Any end of a listening guest that nobody asked for begins the ten seconds. A thread then probes the disk, and ends the process with 1 if a small write hangs for 20 s [while the device completes nothing](da6-slow-disk-is-taken-for-hung.md).
 A fixed limit on the last save would also have thrown away the backlog of a disk that is only slow.
 
 **Cost.** What waits in memory for a hung disk is lost then. A listening guest that exits by itself can now leave its run in the spool, with the status 75.

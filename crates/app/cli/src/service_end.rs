@@ -1,7 +1,9 @@
 //! What a recorder does as soon as its live guest has ended, since saving or sending the run may never end.
 
 use std::{
+    fs,
     io::{self, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock, mpsc},
     thread,
@@ -9,10 +11,12 @@ use std::{
 };
 
 use contrail_live::{Bridge, GuestEnd};
+use rustix::fs::{major, minor};
 
 use crate::{exit::Status, progress::say_later, signals::Signals};
 
-/// A disk that takes no small write in this time hangs. One that is only slow gets all of the run.
+/// A disk that completes nothing in this time, though a write waits, hangs. One that is only slow gets
+/// all of the run.
 const DISK_PATIENCE: Duration = Duration::from_secs(20);
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(1);
@@ -49,6 +53,8 @@ fn mention(end: GuestEnd) {
 }
 
 fn exit_if_the_disk_hangs(folder: PathBuf) {
+    let Ok(device) = fs::metadata(&folder).map(|metadata| metadata.dev()) else { return };
+    let counts = format!("/sys/dev/block/{}:{}/stat", major(device), minor(device));
     let (tell, answers) = mpsc::channel();
     let shown = folder.display().to_string();
     _ = thread::Builder::new().spawn(move || {
@@ -58,8 +64,7 @@ fn exit_if_the_disk_hangs(folder: PathBuf) {
             _ = probe(&folder);
         }
     });
-    let mut outcomes = std::iter::repeat_with(|| answers.recv_timeout(DISK_PATIENCE));
-    if outcomes.find_map(Result::err) == Some(mpsc::RecvTimeoutError::Timeout) {
+    if await_hang(&answers, Path::new(&counts), DISK_PATIENCE) {
         say_later(format!(
             "error: the disk of {shown} has not answered in {DISK_PATIENCE:?}. The end of the run \
              is not saved, so that the service can be started again"
@@ -72,4 +77,24 @@ fn exit_if_the_disk_hangs(folder: PathBuf) {
 fn probe(folder: &Path) -> io::Result<()> {
     let mut file = tempfile::tempfile_in(folder)?;
     file.write_all(&[1]).and_then(|()| file.sync_all())
+}
+
+/// The probe can wait long behind other writes, so the device's `counts` must stand still too. Gives
+/// `false` if that cannot be known, as for a file system with no single device.
+fn await_hang(answers: &mpsc::Receiver<()>, counts: &Path, patience: Duration) -> bool {
+    while let Some(before) = completed_requests(counts) {
+        match answers.recv_timeout(patience) {
+            Err(mpsc::RecvTimeoutError::Disconnected) => break,
+            Err(_) if completed_requests(counts) == Some(before) => return true,
+            _ => {}
+        }
+    }
+    false
+}
+
+/// The reads and writes that a device has finished. It is `None` for one that does not count them.
+fn completed_requests(counts: &Path) -> Option<u64> {
+    let text = fs::read_to_string(counts).ok()?;
+    let field = |place| text.split_whitespace().nth(place)?.parse::<u64>().ok();
+    Some(field(0)? + field(4)?).filter(|&sum| sum > 0)
 }

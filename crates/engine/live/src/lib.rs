@@ -86,6 +86,8 @@ pub struct Bridge {
     is_misled: bool,
     /// The write whose bytes are the guest's next output.
     next_write: Option<Write>,
+    /// When the guest last took a message other than the outcome of a change.
+    slice_start: Instant,
 }
 
 /// One whose outcome the guest waits for.
@@ -117,6 +119,8 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// Once the guest has exited, a peer that takes nothing for this long is given up. The service may be
 /// waiting to be started again.
 const LAST_LINGER: Duration = Duration::from_secs(60);
+/// A guest that asks is told to look at its traffic after this long. It knows the answer by its length.
+const SLICE_NANOSECONDS: u32 = 50_000_000;
 /// A guest is no privileged user, whoever runs its recorder.
 const PRIVILEGED_PORTS: std::ops::Range<u16> = 1..1024;
 const LAST_OUTPUT_BYTES: usize = 400;
@@ -155,6 +159,7 @@ impl Bridge {
             end_listener: None,
             is_misled: false,
             next_write: None,
+            slice_start: Instant::now(),
         })
     }
 
@@ -443,6 +448,10 @@ impl Traffic for Bridge {
         self.deadline = None;
         let time = self.clock.event_time();
         let message = self.inbox.take(capacity as usize);
+        let is_outcome = |bytes: &[u8]| bytes.starts_with(b"done ") || bytes.starts_with(b"error ");
+        if !matches!(message, Some((CONTROL_CHANNEL, bytes)) if is_outcome(bytes)) {
+            self.slice_start = Instant::now();
+        }
         Ok(message.map(|(channel, bytes)| Received { bytes, channel, time }))
     }
 
@@ -468,6 +477,11 @@ impl Traffic for Bridge {
             None => {}
         }
         match channel {
+            CONTROL_CHANNEL if bytes == b"change slice\n" => {
+                let is_over = self.slice_start.elapsed().as_nanos() >= SLICE_NANOSECONDS.into();
+                let span = if is_over { SLICE_NANOSECONDS as usize } else { 0 };
+                self.inbox.notify_first(Notice::Changed(Ok(span)));
+            }
             CONTROL_CHANNEL if bytes.starts_with(b"change print ") => {
                 self.next_write = Some(Write::ToStandardOutput);
             }

@@ -12,7 +12,10 @@ use contrail_machine::{Channel, Event, EventNumber};
 use contrail_recording::{CONTROL_CHANNEL, FIRST_WRITTEN_FILE_CHANNEL};
 use rustc_hash::FxHashMap;
 
-use crate::script::{channel_in, control_line};
+use crate::{
+    script::{channel_in, control_line},
+    stand_in::says_full,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Run {
@@ -31,6 +34,8 @@ pub(crate) struct Comparison {
     /// The recorded guest has closed these since the last settling.
     closed: Vec<Channel>,
     last_input: Option<EventNumber>,
+    /// The stream of each run's last output, if that may yet be refused.
+    last_print: [Option<Key>; 2],
     replies: u64,
     counts: [u64; 3],
     differences: Vec<Difference>,
@@ -93,6 +98,8 @@ impl Comparison {
         if run == Run::Recorded && key.kind() == DifferenceKind::Reply {
             self.replies += u64::from(turn.counted.replace(input) != Some(input));
         }
+        self.last_print[run as usize] =
+            (key.kind() == DifferenceKind::Printed).then(|| key.clone());
         let resume = || self.lingering.remove(&key).unwrap_or_default();
         let stream = self.fresh.entry(key.clone()).or_insert_with(resume);
         let sent = &mut stream.runs[run as usize];
@@ -105,7 +112,8 @@ impl Comparison {
     }
 
     /// For each recorded message, once all that came before it has been added.
-    pub(crate) fn note_input(&mut self, input: &Event) {
+    pub(crate) fn note_input(&mut self, input: &Event, bytes: &[u8]) {
+        self.note_outcome(Run::Recorded, input.channel, bytes);
         if input.channel == CONTROL_CHANNEL {
             return;
         }
@@ -114,6 +122,20 @@ impl Comparison {
         }
         self.last_input = Some(input.number);
         self.turns.entry(input.channel).or_default().request = self.last_input;
+    }
+
+    /// Takes a print back, if this message says that there was no room for it.
+    pub(crate) fn note_outcome(&mut self, run: Run, channel: Channel, bytes: &[u8]) {
+        let (verb, rest) = control_line(channel, bytes);
+        if let Some(key) = self.last_print[run as usize].take()
+            && verb == "error"
+            && says_full(verb, rest)
+            && let Some(stream) = self.fresh.get_mut(&key)
+        {
+            let sent = &mut stream.runs[run as usize];
+            sent.outputs.pop();
+            sent.bytes.truncate(sent.outputs.last().map_or(0, |output| output.0));
+        }
     }
 
     /// Whether the recorded guest has sent more of some reply than the new one, and the two agree so far.

@@ -64,6 +64,10 @@ pub(crate) fn says_full(verb: &str, rest: &str) -> bool {
 }
 
 impl Requests {
+    pub(crate) fn asks_about_slice(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.0 == "slice")
+    }
+
     pub(crate) fn note_output(&mut self, channel: Channel, bytes: &[u8]) {
         if let Some((_, written)) = &mut self.change {
             *written = bytes.len();

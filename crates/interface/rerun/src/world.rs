@@ -95,6 +95,8 @@ const SPARE_RANDOM_BYTES_MAX: usize = 1 << 20;
 const LACKS_LISTED_MAX: usize = 8;
 /// A guest ignores a notice that it does not know. It fills the place of one that a batch has lost.
 const FILLER: &str = "skipped\n";
+const SLICE_GOES_ON: &str = "done 0\n";
+const SLICE_IS_OVER: &str = "done 50000000\n";
 
 impl<'a> Rehearsal<'a> {
     pub(crate) fn new(
@@ -296,7 +298,7 @@ impl<'a> Rehearsal<'a> {
     fn pass_message(&mut self) -> Result<Option<(Event, &[u8])>, Error> {
         Ok(self.script.messages.take()?.inspect(|(event, bytes)| {
             self.stand_in.recorded.note_message(event.channel, bytes);
-            self.comparison.note_input(event);
+            self.comparison.note_input(event, bytes);
         }))
     }
 
@@ -387,11 +389,16 @@ impl<'a> Rehearsal<'a> {
             }
         };
         self.stand_in.note_new_message(self.current.0, &self.current.1);
+        self.comparison.note_outcome(Run::New, self.current.0, &self.current.1);
         Ok(())
     }
 
     /// A change succeeds, unless the very same one has failed in the recorded run.
     fn answer_change(&mut self) -> Result<Option<String>, Error> {
+        let is_about_slice = self.stand_in.new.asks_about_slice();
+        if is_about_slice && !self.inserted.is_empty() {
+            return Ok(Some(SLICE_GOES_ON.into()));
+        }
         let Some(&(_, written)) =
             self.stand_in.new.change.as_ref().filter(|_| self.plays_recorder())
         else {
@@ -403,11 +410,19 @@ impl<'a> Rehearsal<'a> {
             && control_line(next.channel, self.script.messages.peek()?).0 == "done"
         {
             self.pass_outputs()?;
-            self.pass_message()?;
-            return Ok(Some(format!("done {written}\n")));
+            let recorded = self.pass_message()?.filter(|_| is_about_slice);
+            let recorded = recorded.map(|(_, answer)| String::from_utf8_lossy(answer).into());
+            return Ok(recorded.or_else(|| Some(format!("done {written}\n"))));
         }
         self.look_ahead()?;
         self.pass_outputs()?;
+        if is_about_slice {
+            // The guest looks at its traffic where the recorded one did, once it has caught up.
+            let is_over = self.stand_in.recorded.is_polling
+                && !self.comparison.owes_reply()
+                && !self.script.readings.has_next_before(self.script.horizon());
+            return Ok(Some(if is_over { SLICE_IS_OVER } else { SLICE_GOES_ON }.into()));
+        }
         if self.stand_in.recorded.change == self.stand_in.new.change
             && let Some((_, error)) = self.pass_message()?
         {
@@ -637,6 +652,10 @@ impl World for Rehearsal<'_> {
         };
         self.comparison.add(Run::New, event, bytes);
         self.stand_in.note_new_output(channel, bytes);
+        // The answer passes the rest of a message that was too long for one call.
+        if self.stand_in.new.asks_about_slice() && self.taken < self.current.1.len() {
+            self.inserted.push_front((self.current.0, self.current.1.split_off(self.taken)));
+        }
         if let ("read", rest) = control_line(channel, bytes)
             && let Some(file) = channel_in(rest).filter(|&file| is_file(file))
         {

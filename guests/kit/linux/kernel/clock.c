@@ -18,7 +18,6 @@ int64_t clock_recent(void) {
     if (is_recent) return reading;
     reading = contrail_clock();
     is_recent = true;
-    if (traffic_is_live) thread_note_reading(reading);
     return reading;
 }
 
@@ -79,6 +78,7 @@ struct timespec timespec_of(int64_t nanoseconds) {
 }
 
 SYSCALL(clock_gettime64, clockid_t clock, struct timespec *time) {
+    thread_note_reading();
     if (is_cpu(clock)) *time = timespec_of(clock_cpu_time());
     else *time = timespec_of(clock_is_wall(clock) ? clock_wall() : clock_now());
     return 0;

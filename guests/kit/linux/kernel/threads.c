@@ -12,9 +12,9 @@
  * instructions. Each slice that runs out adds a few events to the recording. */
 enum { SLICE_TICKS = 16384, BUSY_CALL_TICKS = SLICE_TICKS / 32 };
 /* A program that computes much between its calls would then hear of a stop too late. So in live
- * traffic a slice also ends by the clock, which is read at least once in so many system calls. */
-#define SLICE_SPAN (50 * MILLISECOND)
-enum { MOST_CALLS_PER_READING = 16 };
+ * traffic the recorder is asked, once in so many system calls, whether the slice is overdue. The
+ * clock would tell too, but the recording could not tell such readings from the program's own. */
+enum { MOST_CALLS_BEFORE_CHECK = 8, MOST_CALLS_PER_CHECK = 16 };
 
 void switch_context(struct context *from, const struct context *to);
 void thread_entry(void);
@@ -29,9 +29,9 @@ static struct thread first_thread = {
 struct thread *current_thread = &first_thread;
 unsigned thread_count = 1;
 int __kit_ticks_left = SLICE_TICKS;
-/* The slice's first reading of the clock, or 0. */
-static int64_t slice_start;
-static int calls_since_reading, calls_per_reading = MOST_CALLS_PER_READING;
+static struct pace {
+    int since_check, per_check;
+} calls = {0, MOST_CALLS_BEFORE_CHECK}, readings = {0, MOST_CALLS_BEFORE_CHECK};
 
 /* A thread that has exited stays in the ring, and on its stack, until another runs. */
 static struct {
@@ -54,7 +54,7 @@ static void begin_slice(void) {
     static uint32_t noise;
     noise = noise * 1664525 + 1013904223;
     __kit_ticks_left = SLICE_TICKS - (noise >> 28);
-    slice_start = calls_since_reading = 0;
+    calls = (struct pace){0, MIN(calls.per_check, MOST_CALLS_BEFORE_CHECK)};
 }
 
 /* The traffic has ended, and every thread waits. */
@@ -81,6 +81,7 @@ static void schedule(void) {
     for (; to->is_waiting; to = to->next) {
         if (to != from) continue;
         begin_slice();
+        readings = (struct pace){0, MOST_CALLS_BEFORE_CHECK};
         if (traffic_has_ended) terminate();
         else traffic_wait();
     }
@@ -149,19 +150,22 @@ void __kit_end_slice(void) {
     signals_deliver();
 }
 
-void thread_note_reading(int64_t now) {
-    calls_since_reading = 0;
-    if (!slice_start) slice_start = now;
-    if (now - slice_start < SLICE_SPAN) return;
+/* Checks become rarer while they find that the slice has time left. */
+static void check_slice(struct pace *pace, int most_per_check) {
+    if (++pace->since_check < pace->per_check) return;
+    *pace = (struct pace){0, MIN(2 * pace->per_check, most_per_check)};
+    if (!traffic_is_overdue()) return;
     __kit_ticks_left = 0;
-    calls_per_reading = 1;
+    pace->per_check = 1;
+}
+
+void thread_note_reading(void) {
+    /* Some programs read the clock millions of times a second, which must add next to no events. */
+    check_slice(&readings, INT_MAX / 2);
 }
 
 void thread_note_call(void) {
-    if (traffic_is_live && ++calls_since_reading >= calls_per_reading) {
-        calls_per_reading = MIN(2 * calls_per_reading, MOST_CALLS_PER_READING);
-        clock_now();
-    }
+    check_slice(&calls, MOST_CALLS_PER_CHECK);
     if (--__kit_ticks_left <= 0) end_slice();
 }
 

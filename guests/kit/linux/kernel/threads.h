@@ -41,6 +41,6 @@ void thread_note_busy(void);
 /* Counts a system call towards the slice. A signal that comes meanwhile is left to interrupt that
  * call, or a program that has just looked at its handler's flag could go on to wait for ever. */
 void thread_note_call(void);
-/* The clock of live traffic has been read. */
-void thread_note_reading(int64_t now);
+/* The program reads the clock, which may be all that it calls. */
+void thread_note_reading(void);
 struct thread *thread_find(int id);

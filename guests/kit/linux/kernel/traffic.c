@@ -243,6 +243,15 @@ void traffic_poll_if_live(void) {
     if (traffic_is_live && !is_read_by_program) traffic_poll();
 }
 
+bool traffic_is_overdue(void) {
+    static const char request[] = "change slice\n";
+    if (!traffic_is_live || traffic_has_ended || is_read_by_program) return false;
+    char notice[32];
+    contrail_send(request, sizeof request - 1, CONTROL_CHANNEL);
+    /* A length has no taint, so the program's branches do not come to depend on the notice. */
+    return machine_recv(notice, sizeof notice).length == sizeof "done 50000000\n" - 1;
+}
+
 bool traffic_can_dial(void) {
     return had_setup && !traffic_has_ended;
 }

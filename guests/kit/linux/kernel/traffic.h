@@ -32,6 +32,8 @@ void traffic_wait(void);
 void traffic_poll(void);
 /* The same, unless that would take a message that the program does not yet expect to be taken. */
 void traffic_poll_if_live(void);
+/* Whether live traffic has gone without a look for a whole time slice. */
+bool traffic_is_overdue(void);
 /* Whether a request to connect would get an answer. */
 bool traffic_can_dial(void);
 

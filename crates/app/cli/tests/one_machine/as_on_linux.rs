@@ -2,6 +2,7 @@
 
 mod calls;
 mod ends;
+mod slices;
 mod slow_peers;
 mod standard_output;
 mod stops;

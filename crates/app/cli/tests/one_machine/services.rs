@@ -27,6 +27,10 @@ const HANGING_DISK: &str = r#"
     #include <unistd.h>
     static void hang(void) { while (!access("hang", F_OK)) usleep(10000); }
     int fsync(int file) { hang(); return 0; }
+    int open64(const char *path, int flags, int mode) {
+        if (!__builtin_strncmp(path, "/sys/dev/block/", 15)) path = "counts";
+        return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+    }
     int unlink(const char *path) { hang(); return syscall(SYS_unlinkat, AT_FDCWD, path, 0); }"#;
 
 /// `contrail record` of an echo guest. It is killed when it is dropped.
@@ -528,9 +532,31 @@ fn the_recorder_of_a_crashed_service_says_so_and_exits_though_its_disk_hangs() {
     let preparation = "cp mortal.elf echo.elf; LD_PRELOAD=./disk.so exec";
     let mut recorder = Recorder::serve(&folder, preparation, "--out rec");
     recorder.talk(1);
+    folder.write("counts", "1 0 0 0 1 0 0");
     folder.write("hang", "");
     recorder.client.as_mut().unwrap().write_all(b"!").unwrap();
     recorder.says("THE GUEST CRASHED");
     recorder.says("The end of the run is not saved");
     assert_eq!(recorder.status(), Some(1));
+}
+
+#[test]
+fn the_recorder_of_a_crashed_service_waits_for_a_disk_that_is_only_slow() {
+    let folder = Folder::new();
+    build_mortal_service(&folder, "__builtin_trap()");
+    folder.write("disk.c", HANGING_DISK);
+    folder.ok("cc -shared -fPIC disk.c -o disk.so");
+    let preparation = "cp mortal.elf echo.elf; LD_PRELOAD=./disk.so exec";
+    let mut recorder = Recorder::serve(&folder, preparation, "--out rec");
+    recorder.talk(1);
+    folder.write("counts", "1 0 0 0 1 0 0");
+    folder.write("hang", "");
+    recorder.client.as_mut().unwrap().write_all(b"!").unwrap();
+    recorder.says("THE GUEST CRASHED");
+    // No sync ends for longer than the recorder's patience, but the device goes on writing.
+    folder.ok("for n in $(seq 2 25); do echo 1 0 0 0 $n 0 0 >next; mv next counts; sleep 1; done");
+    folder.ok("rm hang");
+    recorder.says("Its run is saved");
+    assert_eq!(recorder.status(), Some(1));
+    assert!(folder.ok("contrail info rec").contains("ebreak"));
 }
