@@ -32,6 +32,8 @@ struct AsHttp {
     messages: [Messages; 2],
     framed_bytes: [u64; 2],
     has_request: bool,
+    /// The reading still finds values, but no longer shows that every message has one.
+    is_guessed: bool,
 }
 
 /// Finds the first message of one direction that has no match of its own.
@@ -137,6 +139,7 @@ impl AsHttp {
         if role == Role::Reply && !self.has_request {
             return false;
         }
+        self.is_guessed |= role == Role::Request && self.protocol.guess_after_refusal(bytes, emit);
         let (messages, framed_bytes) =
             (&mut self.messages[role as usize], &mut self.framed_bytes[role as usize]);
         let end = messages.end + bytes.len() as u64;
@@ -160,7 +163,7 @@ impl AsHttp {
     /// `None` unless the whole channel was HTTP beyond doubt.
     fn finish(mut self) -> Option<[Messages; 2]> {
         let is_certain = self.protocol.finish(false, &mut |_, _| {}) == u64::MAX;
-        (self.has_request && is_certain).then_some(self.messages)
+        (self.has_request && is_certain && !self.is_guessed).then_some(self.messages)
     }
 }
 

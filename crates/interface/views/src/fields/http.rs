@@ -103,6 +103,21 @@ impl Protocol for Http {
 }
 
 impl Http {
+    /// Lets the reading go on if these bytes of the client's follow a refusal. True if they do, since it is a guess
+    /// whether they are the body.
+    pub(super) fn guess_after_refusal(&mut self, bytes: &[u8], emit: Emit) -> bool {
+        if self.expectation != Expectation::Refused {
+            return false;
+        }
+        self.expectation = Expectation::None;
+        let line = &bytes[..memchr::memchr(b'\n', bytes).unwrap_or(bytes.len())];
+        if memchr::memmem::find(line, b" HTTP/1.").is_some() {
+            emit(Role::Request, Token::End);
+            self.states[Role::Request as usize] = State::Head;
+        }
+        true
+    }
+
     /// `piece` is a line, or a part of one. `State::Body(0)` means that the message has ended.
     fn take_syntax(&mut self, role: Role, piece: &[u8], emit: Emit) -> Result<State, Unframed> {
         let (state, unfinished) = (self.states[role as usize], &mut self.unfinished[role as usize]);

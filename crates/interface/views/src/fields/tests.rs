@@ -513,6 +513,19 @@ fn the_request_after_a_refused_upload_is_not_taken_for_its_body() {
 }
 
 #[test]
+fn values_that_end_bodies_are_found_after_a_refused_upload() {
+    let head = |more| format!("PUT / HTTP/1.1\r\n{more}Content-Length: 5\r\n\r\n");
+    let (upload, next) = (head("Expect: 100-continue\r\n"), format!("{GET}bob\r\n\r\n"));
+    let refusal = ">HTTP/1.1 403 No\r\nContent-Length: 0\r\n\r\n";
+    // The body follows all the same, or else another upload does.
+    for sent in ["to=cy".to_owned(), head("") + "to=cy"] {
+        let talk = Talk::new([&upload, refusal, &sent, &next]).framed(Preset::Http);
+        let group = &talk.of_events(Side::Inputs)[1];
+        assert!(group.contains("cy or ") && group.ends_with("(no match)"), "{group}");
+    }
+}
+
+#[test]
 fn a_value_is_found_anywhere_in_a_long_body() {
     for before in [(1 << 20) - 2052, (1 << 20) + 21, 2 << 20] {
         let body = " ".repeat(before) + "to=somebody" + &" ".repeat(5000);
