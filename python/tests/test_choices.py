@@ -258,9 +258,9 @@ def test_a_fresh_length_is_named_at_once_so_that_the_cluster_keeps_it(serve: Ser
 
 
 def test_a_search_by_name_is_incomplete_while_a_later_run_has_saved_nothing(serve: Serve) -> None:
-    def till(later_run_started: int, window: dict[str, str]) -> contrail.Recording:
+    def till(later_run_started: int, window: dict[str, str], **more: str) -> contrail.Recording:
         saved = claim("a", "till", "alice") | {"started_unix_milliseconds": 5}
-        newcomer = {"name": "till", "started": str(later_run_started), "over_by": None}
+        newcomer = {"name": "till", "started": str(later_run_started), "over_by": None} | more
         replies = {
             "recordings": {"recordings": [saved], "newcomers": [newcomer]},
             "events": {"events": []},
@@ -270,8 +270,9 @@ def test_a_search_by_name_is_incomplete_while_a_later_run_has_saved_nothing(serv
         return contrail.Client([node], "token").recording("till")
 
     assert not list(till(4_000_000, {}).search("POISON"))
+    assert not list(till(6_000_000, {}, owner="bob").search("POISON"))
     with pytest.warns(UserWarning, match="a later run"):
-        replaced, earlier = till(6_000_000, {}), till(6_000_000, {"to": "5999999"})
+        replaced, earlier = till(6_000_000, {}, owner="alice"), till(6_000_000, {"to": "5999999"})
     with pytest.raises(contrail.ContrailError, match="a later run") as raised:
         list(replaced.search("POISON"))
     assert raised.value.code == "incomplete_search"

@@ -190,6 +190,7 @@ def _later_runs(claim: dict[str, Any], newcomers: list[dict[str, Any]]) -> list[
     return [
         range(int(run["started"]), int(run.get("over_by") or END_OF_TIME) + 1)
         for run in newcomers
+        if run.get("owner") in (None, claim["owner"])
         if run.get("stands_for_others") or int(run["started"]) >= started
     ]
 

@@ -35,8 +35,9 @@ async function newestLength(id: string, claim?: string): Promise<Newest> {
   const earlier = hasMoved && named?.id.startsWith(id) ? named : undefined;
   const hasUnsavedSuccessor = list.newcomers?.some(
     (one) =>
-      one.stands_for_others ||
-      (one.name === newest.name && Number(BigInt(one.started) / 1_000_000n) >= started(newest)),
+      (one.owner ?? newest.owner) === newest.owner &&
+      (one.stands_for_others ||
+        (one.name === newest.name && Number(BigInt(one.started) / 1_000_000n) >= started(newest))),
   );
   return { ...length, earlier, hasUnsavedSuccessor };
 }

@@ -89,7 +89,9 @@ impl Readable {
 
 fn later_runs(claim: &SavedRecording, newcomers: &[Newcomer]) -> Option<Range> {
     let is_later = |it: &&Newcomer| it.stands_for_others || it.started.0 >= claim.started();
-    let times = newcomers.iter().filter(is_later).map(Newcomer::times);
+    // A name stays its owner's.
+    let may_take_it = |it: &&Newcomer| it.owner.as_ref().is_none_or(|owner| *owner == claim.owner);
+    let times = newcomers.iter().filter(may_take_it).filter(is_later).map(Newcomer::times);
     let hull = |one: Range, other: Range| Range {
         first: one.first.min(other.first),
         last: one.last.max(other.last),

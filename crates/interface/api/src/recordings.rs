@@ -166,6 +166,9 @@ pub struct Newcomer {
     /// The claim that its first save will make.
     pub claim: String,
     pub name: String,
+    /// Absent if it may be anybody's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
     pub labels: BTreeMap<String, String>,
     /// In nanoseconds since 1970.
     pub started: Big,

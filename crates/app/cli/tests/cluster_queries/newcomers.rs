@@ -28,6 +28,10 @@ async fn a_search_by_name_is_incomplete_while_a_later_run_has_saved_nothing() {
     };
     begin("test", now - HOUR_MILLISECONDS).await;
     begin("other", now - HOUR_MILLISECONDS).await;
+    // Another user's run can never take the name.
+    let started_unix_milliseconds = Some(now + HOUR_MILLISECONDS);
+    let run = NewUpload { name: "test".into(), started_unix_milliseconds, ..Default::default() };
+    site.through_as(0, &site.token_for("bob").await.secret).begin_upload(&run).await.unwrap();
     assert!(is_whole("test", None).await);
 
     // A search would wait for a run that has only just begun.

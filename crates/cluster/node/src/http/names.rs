@@ -93,6 +93,7 @@ pub(super) async fn newcomers(
     let newcomers = service.newcomers(token).await?.into_iter().map(|newcomer| Newcomer {
         claim: newcomer.upload.to_string(),
         name: newcomer.label.name,
+        owner: Some(newcomer.label.owner).filter(|owner| !owner.is_empty()),
         labels: newcomer.label.tags,
         started: nanoseconds(newcomer.started_unix_milliseconds),
         over_by: newcomer.over_by.map(Big),
