@@ -57,6 +57,7 @@ impl Client {
         id: &str,
         all_of: Option<TokenParty>,
     ) -> Result<RevokedToken, Error> {
+        let all_of = all_of.or(Some(TokenParty::Nobody));
         self.revoke(&format!("/v1/tokens/{id}"), RevocationScope { all_of }).await
     }
 

@@ -237,7 +237,11 @@ impl Service for Node {
         let check = async {
             match &self.sessions {
                 Some(sessions) => sessions.check(secret).await,
-                None => crate::sign_on::under_settings(None, self.tokens.check(secret).await?),
+                None => {
+                    let token = self.tokens.check(secret).await?;
+                    self.tokens.check_predates_settings(&token)?;
+                    crate::sign_on::under_settings(None, token)
+                }
             }
         };
         self.unless_etcd_is_lost(check).await

@@ -49,12 +49,14 @@ const EXPIRED_KEPT_MAX: usize = 1000;
 /// By each new token.
 const FORGOTTEN_AT_ONCE: usize = 16;
 const CHANGE_ATTEMPTS_MAX: usize = 4;
+const EITHER_PARTY: &[TokenParty] = &[TokenParty::User, TokenParty::Issuer];
 
 pub(crate) struct Tokens {
     etcd: Etcd,
     catalog: Catalog,
     ledger: Arc<Ledger>,
     first: Entry,
+    started_unix_milliseconds: u64,
     unstored: UnstoredRevocations,
     copy: Mutex<Option<TableCopy>>,
     /// Held while the copy is brought up to date.
@@ -87,9 +89,12 @@ struct Entry {
     /// When an administrator last revoked it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     revoked_unix_milliseconds: Option<u64>,
-    /// That administrator meant to revoke all the tokens of its user, or of its issuer.
+    /// Whose tokens its revocations were all meant for, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    revoked_with_all_of: Option<TokenParty>,
+    revoked_for: Option<Vec<TokenParty>>,
+    /// When its user signed on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signed_on_unix_milliseconds: Option<u64>,
     /// The user was signed out because etcd had lost the session.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     was_lost: bool,
@@ -113,6 +118,7 @@ impl Tokens {
             catalog,
             ledger,
             first,
+            started_unix_milliseconds: unix_milliseconds(),
             unstored: UnstoredRevocations::open(settings.data.join("revocations")),
             copy: Mutex::default(),
             refreshing: Default::default(),
@@ -130,6 +136,19 @@ impl Tokens {
         }
         // The token may have been issued a moment ago, through another node.
         self.copy_after_pause(now, UNKNOWN_TOKEN_PAUSE).await?.check(&hash)
+    }
+
+    /// For a node with no sign-on. A session that began after this node read its settings shows that other nodes
+    /// have one, so its user should try those.
+    pub(crate) fn check_predates_settings(&self, token: &Token) -> Result<(), ApiError> {
+        let began = self.copy().and_then(|it| it.by_id.get(&token.id)?.signed_on_unix_milliseconds);
+        if began > Some(self.started_unix_milliseconds) {
+            return Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "this node was started without a sign-on provider, so it cannot check your session",
+            ));
+        }
+        Ok(())
     }
 
     /// Goes by the copy, however old. If that is old and lacks the token, it is read again for later callers.
@@ -237,7 +256,8 @@ impl Tokens {
     ) -> Result<IssuedToken, ApiError> {
         token.expires_unix_seconds =
             Some((unix_milliseconds() / 1000).saturating_add(valid_seconds));
-        let entry = Entry::new(secret.hash(), token);
+        let mut entry = Entry::new(secret.hash(), token);
+        entry.signed_on_unix_milliseconds = entry.token.signed_on.then(unix_milliseconds);
         forgotten.extend(long_expired(copy.tokens(), unix_milliseconds() / 1000));
         let delete = |id: &String| {
             let unchanged = Compare::mod_revision(key(id), CompareOp::Less, copy.version + 1);
@@ -306,9 +326,10 @@ impl Tokens {
 
     #[cfg(test)]
     pub(crate) async fn revoke(&self, id: &str) -> Result<RevokedToken, ApiError> {
-        self.revoke_among(id, None).await
+        self.revoke_among(id, Some(TokenParty::Nobody)).await
     }
 
+    /// `all_of` is `None` if the request may have meant either party.
     pub(crate) async fn revoke_among(
         &self,
         id: &str,
@@ -316,12 +337,14 @@ impl Tokens {
     ) -> Result<RevokedToken, ApiError> {
         let copy = self.copy_as_of(Instant::now()).await?;
         let mut entry = copy.by_id.get(id).ok_or_else(|| unknown(id))?.clone();
+        let meant = all_of.as_ref().map_or(EITHER_PARTY, std::slice::from_ref);
+        let is_meant = |it: &_| meant.contains(it) || entry.parties_meant().contains(it);
+        entry.revoked_for = Some(EITHER_PARTY.iter().copied().filter(is_meant).collect());
         // A repeat waits for the same revocation, or else a slow store would never be in time.
         if !(entry.stops_work() && self.describe_revoked(entry.token.clone()).await?.pending) {
             entry.is_signed_out = false;
             entry.revoked_unix_milliseconds = Some(unix_milliseconds());
         }
-        entry.revoked_with_all_of = all_of.or(entry.revoked_with_all_of);
         self.withdraw(entry, Vec::new()).await
     }
 
@@ -457,7 +480,8 @@ impl Entry {
             is_signed_out: false,
             is_ended_by_provider: false,
             revoked_unix_milliseconds: None,
-            revoked_with_all_of: None,
+            revoked_for: None,
+            signed_on_unix_milliseconds: None,
             was_lost: false,
             regrouped_unix_milliseconds: None,
         }
@@ -485,6 +509,12 @@ impl Entry {
         } else {
             (self.token.expires_unix_seconds? <= now_seconds).then_some("the token has expired")
         }
+    }
+
+    /// Those whose tokens an administrator may all have meant to revoke along with this one.
+    fn parties_meant(&self) -> &[TokenParty] {
+        let unknown = if self.revoked_unix_milliseconds.is_some() { EITHER_PARTY } else { &[] };
+        self.revoked_for.as_deref().unwrap_or(unknown)
     }
 
     fn stops_work(&self) -> bool {

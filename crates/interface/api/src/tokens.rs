@@ -53,7 +53,8 @@ pub struct IssuedToken {
 #[into_params(parameter_in = Query)]
 pub struct RevocationScope {
     /// Give it if you are revoking all the tokens of this one's user, or of its issuer, one by one. Should the
-    /// list have lacked one because etcd had lost it, that one then comes back revoked.
+    /// list have lacked one because etcd had lost it, that one then comes back revoked. Give `nobody` if you
+    /// mean only this token. The default is `user`.
     #[param(inline)]
     pub all_of: Option<TokenParty>,
 }
@@ -63,6 +64,7 @@ pub struct RevocationScope {
 pub enum TokenParty {
     User,
     Issuer,
+    Nobody,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -97,7 +97,13 @@ async fn revoke_token(
     Parameters(scope): Parameters<RevocationScope>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let revoked = node.tokens.revoke_among(&id, scope.all_of).await?;
+    // Earlier commands send the same request for `--user`, for `--issued-by` and for one token.
+    let agent = headers.get(axum::http::header::USER_AGENT);
+    let is_command = agent.map_or(headers.contains_key(ACCEPTS_PENDING.0), |agent| {
+        agent.as_bytes().starts_with(b"contrail/")
+    });
+    let all_of = scope.all_of.or((!is_command).then_some(contrail_api::TokenParty::User));
+    let revoked = node.tokens.revoke_among(&id, all_of).await?;
     tracing::info!(token = id, user = revoked.token.user, "revoked a token");
     Ok(reply_to_revocation(revoked, &headers))
 }

@@ -152,6 +152,18 @@ async fn a_session_ends_once_the_provider_gives_its_account_another_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_from_before_the_sign_on_was_added_sends_a_session_to_other_nodes() {
+    let company = Company::start().await;
+    let earlier = company.tokens();
+    tokio::time::sleep(Duration::from_millis(2)).await;
+    let secret = company.session(&company.node(json!({})), json!({})).await;
+    for (node, code) in [(earlier, Some(ErrorCode::Unavailable)), (company.tokens(), None)] {
+        let token = node.check(&secret).await.unwrap();
+        assert_eq!(node.check_predates_settings(&token).err().map(|it| it.code), code);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_session_follows_the_present_settings_though_the_provider_tells_little_or_nothing() {
     let company = Company::start().await;
     company.provider.state().user_info = json!({"groups": null});

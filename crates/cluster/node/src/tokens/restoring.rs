@@ -91,12 +91,13 @@ impl Tokens {
         // Once etcd is believed without the token, a revocation of all that are like it passes it over.
         let has_meant_it = |other: &Entry| {
             let (one, its) = (&entry.token, &other.token);
-            let names = other.revoked_with_all_of.and_then(|party| match party {
+            let mut names = other.parties_meant().iter().filter_map(|party| match party {
                 TokenParty::User => Some((&one.user, &its.user)),
                 TokenParty::Issuer => one.issued_by.as_ref().zip(its.issued_by.as_ref()),
+                TokenParty::Nobody => None,
             });
             other.revoked_unix_milliseconds >= Some(lost.issued_unix_milliseconds)
-                && names.is_some_and(|(one, its)| is_same_user(one, its))
+                && names.any(|(one, its)| is_same_user(one, its))
         };
         if !copy.by_id.values().any(has_meant_it) {
             return self.write(&entry, conditions, Vec::new()).await;

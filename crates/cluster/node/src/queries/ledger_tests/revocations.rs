@@ -64,10 +64,13 @@ async fn a_lost_token_comes_back_revoked_only_if_a_revocation_has_meant_it() {
     let node = Node::of_new_cluster().await;
     let tokens = &node.keeper.tokens;
     for (number, (all_of, lost_user, is_meant)) in [
-        (None, "leaver", false),
-        (Some(TokenParty::User), "routing", false),
-        (Some(TokenParty::User), "leaver", true),
-        (Some(TokenParty::Issuer), "routing", true),
+        (vec![Some(TokenParty::Nobody)], "leaver", false),
+        (vec![Some(TokenParty::User)], "routing", false),
+        (vec![Some(TokenParty::User)], "leaver", true),
+        (vec![Some(TokenParty::Issuer)], "routing", true),
+        (vec![None], "routing", true),
+        (vec![Some(TokenParty::Issuer), Some(TokenParty::User)], "routing", true),
+        (vec![Some(TokenParty::User), Some(TokenParty::Nobody)], "leaver", true),
     ]
     .into_iter()
     .enumerate()
@@ -76,7 +79,9 @@ async fn a_lost_token_comes_back_revoked_only_if_a_revocation_has_meant_it() {
         tokio::time::sleep(Duration::from_millis(2)).await;
         let (lost, known) = (node.issue(lost_user).await, node.issue("leaver").await);
         node.write(TxnOp::delete(format!("/contrail/tokens/{}", lost.token.id), None)).await;
-        tokens.revoke_among(&known.token.id, all_of).await.unwrap();
+        for all_of in all_of {
+            tokens.revoke_among(&known.token.id, all_of).await.unwrap();
+        }
         eventually(async || node.keeper.catch_up_on_tokens().await.is_ok()).await;
         let outcome = tokens.check_afresh(&Secret::new(lost.secret)).await;
         assert_eq!(outcome.is_err(), is_meant, "case {number}: {outcome:?}");
