@@ -11,6 +11,6 @@ If the store itself failed, the claim is tried every two seconds. Until then no 
 
 **Cost.** One more read of etcd for each list, search, new name and unknown recording. While the store fails on a folder, a mistyped name or ID gets 503 in place of 404.
 
-**What is left.** A damaged claim's ID still gives 404. A dismissal lasts only until the next recovery.
+**What is left.** A damaged claim's ID still gives 404.
 
 **Tests.** `a_claim_on_which_the_store_fails_is_awaited_and_comes_back_by_itself` and `a_damaged_claim_is_awaited_until_it_is_dismissed`, in the catalog's `unentered.rs`.

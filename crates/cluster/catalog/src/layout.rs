@@ -19,6 +19,7 @@
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
 //! labels/UPLOAD/over-TIME                    that its recorder was gone by then
 //! labels/UPLOAD/idle-COUNT-TIME              that it had no event beyond COUNT instructions by then
+//! labels/UPLOAD/dismissed                    that it is damaged, and that nobody waits for its repair
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
 //! pointers/UPLOAD/label, renewal             the number of the last of each that replaced another
 //! deleted/UPLOAD                             a tombstone, which says whether the upload had been saved
@@ -59,6 +60,7 @@ pub(crate) const REVOCATIONS: &str = "revocations";
 pub(crate) const TOMBSTONE_COUNTS: &str = "tombstone-counts";
 pub(crate) const FLOW_SCOPES: [&str; 2] = ["flow-scopes", "spare-flow-scopes"];
 pub(crate) const WAITING: &str = "waiting";
+pub(crate) const DISMISSAL: &str = "dismissed";
 const END_PREFIX: &str = "over-";
 const IDLE_PREFIX: &str = "idle-";
 /// It sorts before a single dash and an ID.
@@ -208,6 +210,10 @@ impl UploadId {
 
     pub(crate) fn idle_notice(self, (count, time): Idleness) -> Path {
         format!("{LABELS}/{self}/{IDLE_PREFIX}{}-{time}", count.0).into()
+    }
+
+    pub(crate) fn dismissal(self) -> Path {
+        format!("{LABELS}/{self}/{DISMISSAL}").into()
     }
 
     pub(crate) fn waiting_notice(self) -> Path {

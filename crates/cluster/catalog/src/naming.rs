@@ -100,8 +100,7 @@ impl Catalog {
     pub(crate) async fn is_reserved(&self, wanted: &Label) -> Result<bool, Error> {
         let has_name = |label: &Label| label.name == wanted.name && label.owner != wanted.owner;
         for Seen { value: note, .. } in self.unentered().await? {
-            if note.label.as_ref().is_some_and(has_name) && self.entry(note.upload).await?.is_none()
-            {
+            if note.any_label().is_some_and(has_name) && self.entry(note.upload).await?.is_none() {
                 return Ok(true);
             }
         }

@@ -1,5 +1,7 @@
 //! Runs that have begun, and of which nothing is saved yet.
 
+use std::collections::HashSet;
+
 use crate::unentered::Unentered;
 use crate::{Catalog, Entry, Error, Label, UploadId};
 
@@ -54,7 +56,10 @@ impl Catalog {
         // In this order, since a run waits until it has a folder.
         let (waiting, unentered) = tokio::try_join!(self.waiting_runs(), self.unentered())?;
         self.read_index(|index| {
-            let open = index.open().filter(|(_, folder)| folder.is_spooled);
+            // The folder of a claim that is left out may have only its first label, and not its readers.
+            let left_out = HashSet::<_>::from_iter(unentered.iter().map(|note| note.value.upload));
+            let open =
+                index.open().filter(|(name, folder)| folder.is_spooled && !left_out.contains(name));
             let open = open.map(|(name, folder)| (name, &folder.label, folder.over_by, false));
             let waiting = waiting.iter().map(|run| &run.value);
             let waiting = waiting.filter(|run| index.folder(run.id).is_none());
@@ -74,9 +79,7 @@ impl Catalog {
                 stands_for_others,
             });
             let is_unlisted = |note: &&Unentered| {
-                index
-                    .folder(note.upload)
-                    .is_none_or(|it| it.value.stage.is_open() && !it.value.is_spooled)
+                index.folder(note.upload).is_none_or(|it| it.value.stage.is_open())
             };
             let unentered = unentered.iter().map(|note| &note.value).filter(is_unlisted);
             Vec::from_iter(unsaved.chain(unentered.map(Newcomer::left_out)))

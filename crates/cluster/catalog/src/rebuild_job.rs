@@ -286,8 +286,11 @@ impl Catalog {
         let interrupted = BTreeSet::from_iter(interruptions.iter().map(|(name, _)| *name));
         self.check_may_go_on(job, interruptions).await?;
         for name in troubled.into_iter().filter(|&name| job.is_recovery && survey.is_claim(name)) {
-            self.note_unentered(name, survey.stored_version(name), interrupted.contains(&name))
-                .await?;
+            let (version, may_pass) = (survey.stored_version(name), interrupted.contains(&name));
+            match survey.is_dismissed(name) {
+                true => self.enter_dismissal(name).await?,
+                false => self.note_unentered(name, version, may_pass).await?,
+            }
         }
         Ok(Step { restored: restored.iter().map(|entry| entry.folder).collect(), problems })
     }

@@ -81,6 +81,8 @@ impl Catalog {
         folders.extend(known.keys());
         let deleted =
             self.deleted_among(folders.iter().chain(labels.keys()).copied().collect()).await?;
+        // The store may have lost all of a claim but its label.
+        folders.extend(labels.iter().filter(|(_, it)| it.extent.version > 0).map(|(name, _)| name));
         // Of some, only a label is left to remove.
         folders.extend(&deleted);
         Ok(Survey { folders: Vec::from_iter(folders), labels, deleted, known })
@@ -134,7 +136,11 @@ impl Catalog {
             false => HashMap::new(),
         };
         let rebuild = |name| async move {
-            let outcome = self.rebuild_folder(survey, name, inventories.get(&name)).await;
+            let mut outcome = self.rebuild_folder(survey, name, inventories.get(&name)).await;
+            if outcome.is_ok() && survey.is_dismissed(name) {
+                // It is whole again, so new damage is news.
+                outcome = self.remove(vec![name.dismissal()]).await.and(outcome);
+            }
             let label = match (survey.known.get(&name), &outcome) {
                 (_, Ok(Some(entry))) => Some(&entry.label).filter(|label| label.is_stand_in),
                 (Some(known), _) if known.value.stage == Stage::Saved => Some(&known.value.label),
@@ -299,6 +305,10 @@ impl Survey {
     /// Whether the folder has been saved, and not deleted.
     pub(crate) fn is_claim(&self, name: UploadId) -> bool {
         self.stored_version(name) > 0 && !self.deleted.contains(&name)
+    }
+
+    pub(crate) fn is_dismissed(&self, name: UploadId) -> bool {
+        self.labels.get(&name).is_some_and(|labels| labels.is_dismissed)
     }
 
     fn is_unlabelled(&self, name: UploadId) -> bool {

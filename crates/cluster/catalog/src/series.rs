@@ -67,6 +67,15 @@ impl Catalog {
         folder: UploadId,
         listed: u64,
     ) -> Result<u64, Error> {
-        Ok(self.read_if_sound(&series.pointer(folder)).await?.unwrap_or(0).max(listed))
+        let pointer = series.pointer(folder);
+        let pointed = self.read_if_sound(&pointer).await?.unwrap_or(0);
+        // Without a checksum, a bit may have flipped. That shows if the object that it would have
+        // replaced is still there, its own is not, and it has not moved on meanwhile.
+        let is_altered = (1..pointed).contains(&listed)
+            && !self.is_intact(&pointer).await?
+            && self.head(&series.path(folder, pointed)).await?.is_none()
+            && self.head(&series.path(folder, listed)).await?.is_some()
+            && self.read_if_sound(&pointer).await? == Some(pointed);
+        Ok(if is_altered { listed } else { pointed.max(listed) })
     }
 }

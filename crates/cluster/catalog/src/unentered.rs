@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use contrail_etcd::TxnOp;
+use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::state::{FOLDERS_PER_PAGE, Seen, put};
+use crate::state::{FOLDERS_PER_PAGE, FirstLabel, Folder, Seen, put};
 use crate::{Catalog, Error, Label, UploadId, between_rebuilds};
 
 /// `UPLOAD`: an [`Unentered`].
@@ -25,8 +26,17 @@ pub(crate) struct Unentered {
     pub(crate) upload: UploadId,
     /// `None` if that cannot be read either.
     pub(crate) label: Option<Label>,
+    /// Only in place of that. It has the owner, and the last name that a user gave, but not the readers.
+    first_label: Option<Label>,
     /// False if something must be repaired first.
     may_pass: bool,
+}
+
+impl Unentered {
+    /// The best that is known of its owner and name.
+    pub(crate) fn any_label(&self) -> Option<&Label> {
+        self.label.as_ref().or(self.first_label.as_ref())
+    }
 }
 
 impl Catalog {
@@ -41,9 +51,29 @@ impl Catalog {
             return Ok(());
         }
         let label = self.stored_label(upload, version).await.unwrap_or(None);
-        self.change([], [put(key_of(upload), &Unentered { upload, label, may_pass })])
-            .await
-            .map(drop)
+        let first = match label {
+            Some(_) => None,
+            None => self.read_if_sound::<FirstLabel>(&upload.label()).await.unwrap_or(None),
+        };
+        let note = Unentered { upload, label, first_label: first.map(|it| it.label), may_pass };
+        self.change([], [put(key_of(upload), &note)]).await.map(drop)
+    }
+
+    /// Nobody waits for the claim any more, even after a recovery, until it has been whole again.
+    pub(crate) async fn dismiss_damaged(&self, upload: UploadId) -> Result<(), Error> {
+        self.store.put(&upload.dismissal(), PutPayload::new()).await?;
+        self.enter_dismissal(upload).await
+    }
+
+    pub(crate) async fn enter_dismissal(&self, upload: UploadId) -> Result<(), Error> {
+        let is_awaited = |it: &Seen<Folder>| it.value.stage.is_open() && it.value.is_spooled;
+        if let Some(folder) = self.folder(upload).await?.filter(is_awaited) {
+            let kept = Folder { is_spooled: false, ..folder.value.clone() };
+            if !self.change([folder.unchanged()], [folder.replace(&kept)]).await? {
+                return Err(Error::Contended);
+            }
+        }
+        self.change([], [forget_note(upload)]).await.map(drop)
     }
 
     /// Some may have been entered since, or may lack only their earlier lengths.
@@ -67,10 +97,6 @@ impl Catalog {
     /// The same for one claim.
     pub(crate) async fn check_entered(&self, upload: UploadId) -> Result<(), Error> {
         self.etcd.get(&key_of(upload)).await?.map_or(Ok(()), |_| Err(Error::Unentered))
-    }
-
-    pub(crate) async fn forget_unentered(&self, upload: UploadId) -> Result<(), Error> {
-        self.change([], [forget_note(upload)]).await.map(drop)
     }
 
     /// Drops those of the `notes` whose folders a later comparison with the store has not found `troubled`.

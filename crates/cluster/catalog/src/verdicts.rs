@@ -44,6 +44,8 @@ pub(crate) struct StoredLabels {
     /// See [`Catalog::note_end`].
     pub(crate) over_by: Option<u64>,
     pub(crate) idleness: Option<Idleness>,
+    /// See [`Catalog::dismiss_damaged`].
+    pub(crate) is_dismissed: bool,
     votes: BTreeSet<Vote>,
 }
 
@@ -184,6 +186,7 @@ impl StoredLabels {
         self.extent.renewal = self.extent.renewal.max(number(Series::Renewals));
         self.over_by = self.over_by.or(layout::end_in(path));
         self.idleness = self.idleness.max(layout::idleness_in(path));
+        self.is_dismissed |= path.filename() == Some(layout::DISMISSAL);
         self.votes.extend(path.filename().and_then(Vote::parse));
     }
 }

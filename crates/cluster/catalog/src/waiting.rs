@@ -129,14 +129,10 @@ impl Catalog {
             self.folder(id).await?.filter(|it| it.value.stage.is_open() && it.value.is_spooled)
         {
             check(&folder.value.label)?;
-            let is_dismissed = if self.may_have_been_acknowledged(id, &folder.value).await? {
+            if self.may_have_been_acknowledged(id, &folder.value).await? {
                 // What is left of a damaged run stays, and is only no longer waited for.
-                let kept = Folder { is_spooled: false, ..folder.value.clone() };
-                self.change([folder.unchanged()], [folder.replace(&kept)]).await?
-            } else {
-                self.doom_unacknowledged(id, &folder).await? && self.bury(id).await?
-            };
-            if !is_dismissed {
+                self.dismiss_damaged(id).await?;
+            } else if !(self.doom_unacknowledged(id, &folder).await? && self.bury(id).await?) {
                 return Err(Error::Contended);
             }
         }
@@ -145,8 +141,8 @@ impl Catalog {
             self.forget_waiting(&run.value).await?;
         }
         for note in self.unentered().await?.into_iter().filter(|note| note.value.upload == id) {
-            check(&note.value.label.unwrap_or_default())?;
-            self.forget_unentered(id).await?;
+            check(note.value.any_label().unwrap_or(&Label::default()))?;
+            self.dismiss_damaged(id).await?;
         }
         self.leave_mark().await
     }

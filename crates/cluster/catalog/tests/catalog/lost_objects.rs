@@ -10,6 +10,7 @@ use crate::fixture::{Commands, Fixture, Sample, hold, named, user};
 use crate::rollback::expire;
 use crate::service::{KEPT_ROUNDS, Service};
 use crate::trust::{believed_list, new_node};
+use crate::unentered::assert_only_dismissed;
 
 /// Gives what the store has in place of an object's text.
 type Damage = fn(String) -> Option<String>;
@@ -102,7 +103,7 @@ async fn a_live_run_whose_manifest_is_lost_is_kept_even_if_it_is_dismissed() {
     catalog.dismiss(upload, &ada).await.unwrap();
     assert!(catalog.newcomers().await.unwrap().is_empty());
     assert_reported(&fixture, &claim).await;
-    assert_eq!(fixture.contents().await, rest);
+    assert_only_dismissed(&fixture, upload, &rest).await;
     // Its recorder's next save brings it back.
     assert_eq!(lengths[1].send(catalog, upload).await.unwrap().label, claim.label);
 }
@@ -264,4 +265,20 @@ async fn a_claim_whose_label_is_lost_with_its_pointer_is_private_and_held_under_
     assert_reported(&fixture, &claim).await;
     let Label { name, readers, is_held, .. } = label_of(&fixture, &claim).await;
     assert_eq!((&*name, readers, is_held), ("incident", Some(Vec::new()), true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_in_an_unsealed_pointer_changes_no_label() {
+    let (fixture, sample) = (Fixture::with_one_member().await, Sample::new(1));
+    let catalog = &fixture.catalog;
+    sample.upload(catalog).await.unwrap();
+    let (claim, _) = held_for_tim(&fixture, &sample).await;
+    let pointer = format!("pointers/{}/label", claim.folder).into();
+    let flipped = (claim.label.version ^ (1 << 50)).to_string();
+    fixture.store.put(&pointer, flipped.into()).await.unwrap();
+    fixture.restore(Vec::new()).await;
+    assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
+    assert_eq!(label_of(&fixture, &claim).await, claim.label);
+    let changed = catalog.relabel_named(sample.id, None, &user("ada"), &hold(false)).await.unwrap();
+    assert_eq!(changed.label.readers, claim.label.readers);
 }
