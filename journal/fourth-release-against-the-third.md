@@ -109,3 +109,6 @@ The burst has seven narrow questions about Redis, which are the same for both ru
 
 The two answers with rows must differ, and so must the two reports if they have any source, which makes four. **We did not confirm that last step:** three questions did not end in 100 s on one core of a busy machine, and the oracle answered none of the seven.
 A try on the idle machine failed through a mistake in our script. No wrong answer was found.
+
+A later check recorded Redis with the same seed at 6e8 instructions. The cold all-to-all answers under `copy`, `data` and `table`, of about 150,000 rows each, equalled the sequential pass's byte for byte. They cover every kind of question above, the reports included.
+The four questions themselves have still not met the sequential pass at 1e11, which by that run's pace takes about 45 minutes for each policy.
