@@ -122,7 +122,7 @@ The problems that they describe are still real.
 - [The oracle's sets](oracle-sets.md), and [random guests](property-tests.md)
 - [The simulation](simulation.md) ‡ The bugs that it lists were the first scheduler's.
 - [The fault checker](fault-checker.md)
-- [The test suite: its time, and its flaky tests](test-suite.md)
+- [The test suite: its time, and its flaky tests](test-suite.md), and [bounding a run of CI](bounding-ci.md)
 - [The catalog beside a slow etcd, and what its tests cost](slow-etcd-and-the-catalog.md)
 - [One benchmark program](one-benchmark-program.md), [checking its answers](bench-oracle.md), and [checking beyond the oracle's reach](checking-at-full-size.md)
 

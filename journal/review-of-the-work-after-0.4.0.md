@@ -16,6 +16,9 @@ Of the graph's and the compiler's tests, and of the page's, it compared only the
 
 Its guides also promise what `leaks` finds, and TLS in the recorder. The other changed rows are only reworded.
 
+The tester of the clients called watches and TLS half built, and the other features whole. TLS lost data in plain use, of which the two worst causes are mended.
+Watches still judge an open connection as if it had ended. Both are kept for now, with their bugs in the known issues.
+
 ## Promises and limits that it weakened
 
 | what | now |

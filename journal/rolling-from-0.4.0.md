@@ -34,7 +34,7 @@ The fence is `fence.rs` in `d3dca288`. Its test, `a_node_of_an_earlier_release_a
 A node looks at most once a second, and only when a request needs to know. Once all are upgraded, that is one comparison in etcd, which returns nothing unless a node has joined.
 Meanwhile each request lists the folders, as in 0.4.0, and the two new forms get 503 with the node's name. Recorders keep such a run in their spools.
 
-**What remains.** Nothing protects a node of 0.4.0 that first starts after the upgrade, so the changelog forbids that. An older node also drops the ledger's notes of a query's presence, which leaves its own rule for repeated keys.
+**What remains.** Nothing protects a node of 0.4.0 that first starts after the upgrade, so the changelog forbids that. The tester also showed that one which is paused for over ten minutes, or while etcd starts empty, is forgotten, and then drops a query for the ends (CC7). Keeping such nodes' names in the store should mend that, and was not tried. An older node also drops the ledger's notes of a query's presence, which leaves its own rule for repeated keys.
 Each release ignores the other's graphs, so queries replay more during the upgrade.
 
-The tests are in the catalog's `older_nodes.rs` and in `cluster_queries/upgrades.rs`. `scripts/check-upgrade` now upgrades one host at a time, and asks its questions after each.
+The tests are in the catalog's `older_nodes.rs` and in `cluster_queries/upgrades.rs`. `scripts/check-upgrade` now upgrades one host at a time, and asks its questions after each. It passed from 0.4.0 with these changes, before the other fixes of 0.5.0.
