@@ -49,6 +49,21 @@ Each file has one bug of `87d7841e`, or of the work that followed it. The tester
 - [CB7. `leaks --input` cleared an input that held a part of a secret](cb7-input-clears-a-split-secret.md)
 - [CB11. Renaming a live run silenced its watch](cb11-rename-silences-a-watch.md)
 - [CC1, CC2 and CC5. The work after 0.4.0 broke the upgrade from it](cc1-rolling-upgrade-stops-the-cluster.md)
+- [A service with slow requests still missed its SIGTERM](da4-slow-requests-miss-sigterm.md)
+- [A rerun gave a program the wrong readings of the clock](da5-rerun-shifts-the-clock.md)
+- [After a crash, a slow disk was taken for a hung one](da6-slow-disk-is-taken-for-hung.md)
+- [A rerun counted a refused print as a difference](da7-refused-print-is-recorded-twice.md)
+- [`why` blamed the clock in programs that never read it](da8-why-blames-the-kits-clock.md)
+- [DB1: a reader's search passed for whole without a run that a rebuild had left out](db1-reader-misses-a-left-out-run.md)
+- [DB2: every rebuild undid the dismissal of a damaged recording](db2-dismissal-is-undone-by-a-restart.md)
+- [DB3: a recording whose whole folder was lost vanished without a word](db3-lost-folder-is-not-named.md)
+- [DB4: a claim whose label could not be read lost its name to another user](db4-left-out-claim-loses-its-name.md)
+- [DB6: one flipped bit in a pointer of 0.4.0 took a sound claim's readers](db6-flipped-pointer-closes-a-sound-claim.md)
+- [DC2. A form that followed an early refusal got the name `cyGET`](dc2-body-after-a-refusal-gets-a-wrong-name.md)
+- [DC3. Another user's unsaved run made searches fail](dc3-anothers-unsaved-run-fails-a-search.md)
+- [DC5. A leaver's lost token worked again after `token revoke --user`](dc5-lost-token-outlives-revoke-user.md)
+- [DC6. Sound sessions got 401 while the sign-on was rolled out](dc6-session-refused-while-sign-on-is-rolled-out.md)
+- [DC7. A watch stopped checking after the admitted group changed](dc7-watch-sleeps-on-a-stale-session.md)
 - [KB1. A damaged line of the ledger silently lost a token or a query](kb1-damaged-ledger-line-loses-a-token.md)
 - [KB10: a rebuild left out a sound recording, and searches passed for whole](kb10-rebuild-leaves-out-a-sound-recording.md)
 - [KB25. The ledger kept a slow store saturated, and no upload ended](kb25-ledger-keeps-a-slow-store-saturated.md)
