@@ -38,6 +38,8 @@ The model that merged the fixes read the changes to existing tests, apart from i
 | a guest that will not exit | It expects status 1. | Stricter. |
 | a rebuild beside a failing store | It fails reads of a manifest, since sound labels are no longer written again. | The same assertions. |
 | reapers without the store | They ask etcd whether the node has joined, since its status no longer answers then. | The same fault and assertions. |
+| a dismissal | The store may gain its notice. | All else must still be unchanged. |
+| the page's note of a later run | The later run was another user's, which rightly stopped counting, so the test failed. It now tries that and the owner's. | Stricter. The model that merged the fixes wrote this one, and another checked it. |
 | a revocation that misses a token | It states its scope. | A revocation of unknown scope has cases of its own. |
 
 `a_sign_out_that_is_held_up_at_any_step_undoes_no_revocation` failed once, unoptimized and at a load near 200, and its message was lost. The cause is unknown. Two floods of the audit log timed out in that run, and so did one campaign, which shared five cores with another.

@@ -22,6 +22,7 @@ We and the tester of the operator's tools each read what the two programs write.
 
 So a node of 0.3.0 that starts late serves by its old rules, as it does beside 0.4.0. That bug stays open, and its cure is to take the node's credentials away.
 The fence is `fence.rs` in `d3dca288`. Its test, `a_node_of_an_earlier_release_always_finds_a_recovery_that_another_node_holds`, went with it, and so did the clause that it had added to P58.
+A second reader agreed that the test demanded what breaks P58, and noted that its successor is not as strict, since nothing now shows the late node of 0.3.0.
 
 ## Knowing that an older node serves
 

@@ -150,15 +150,15 @@ test("a search that is repeated finds what has arrived since", async ({
   await expect(region(page, "Coverage")).toContainText("4 events in all of 3 recordings");
 });
 
-test("a run says that a later one of its name has saved nothing", async ({
+test("a run says that a later one of its name and owner has saved nothing", async ({
   page,
   cluster,
   folder,
 }) => {
-  const headers = { authorization: `Bearer ${cluster.token}` };
-  const send = async (method: string, route: string, data?: object) => {
-    const url = `${cluster.urls[0]}/v1/${route}`;
-    return (await firstReply(() => page.request.fetch(url, { method, headers, data }))).json();
+  const beginRun = (token: string) => {
+    const url = `${cluster.urls[0]}/v1/uploads?started_unix_milliseconds=${Date.now()}`;
+    const headers = { authorization: `Bearer ${token}` };
+    return firstReply(() => page.request.post(url, { headers, data: { name: "restarted" } }));
   };
   await cluster.contrail("upload", await recordEcho(folder, 7), "--name", "restarted");
   await page.goto(`${cluster.urls[0]}/#/recordings/restarted`);
@@ -167,7 +167,15 @@ test("a run says that a later one of its name has saved nothing", async ({
   const note = page.getByText("A later run of this name has begun");
   await expect(note).toBeHidden();
 
-  await send("POST", `uploads?started_unix_milliseconds=${Date.now()}`, { name: "restarted" });
+  // Another user's run can never take the name.
+  await expect(await beginRun(cluster.token)).toBeOK();
+  await search(page, { text: "VENOM" });
+  await expect(region(page, "Events")).toContainText("No event fits");
+  await expect(note).toBeHidden();
+  await cluster.contrail("recordings", "dismiss", "restarted");
+
+  const ownersToken = await cluster.contrail("token", "issue", "administrator");
+  await expect(await beginRun(ownersToken)).toBeOK();
   await search(page, { text: "POISON" });
   await expect(note).toBeVisible();
   await cluster.contrail("recordings", "dismiss", "restarted");
