@@ -64,6 +64,7 @@ Each file has one bug of `87d7841e`, or of the work that followed it. The tester
 - [DC5. A leaver's lost token worked again after `token revoke --user`](dc5-lost-token-outlives-revoke-user.md)
 - [DC6. Sound sessions got 401 while the sign-on was rolled out](dc6-session-refused-while-sign-on-is-rolled-out.md)
 - [DC7. A watch stopped checking after the admitted group changed](dc7-watch-sleeps-on-a-stale-session.md)
+- [EA1. An explanation that moved to hubs never ended](ea1-an-explanation-moves-to-hubs.md)
 - [KB1. A damaged line of the ledger silently lost a token or a query](kb1-damaged-ledger-line-loses-a-token.md)
 - [KB10: a rebuild left out a sound recording, and searches passed for whole](kb10-rebuild-leaves-out-a-sound-recording.md)
 - [KB25. The ledger kept a slow store saturated, and no upload ended](kb25-ledger-keeps-a-slow-store-saturated.md)

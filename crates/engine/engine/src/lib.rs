@@ -272,6 +272,8 @@ impl Engine {
         .await?;
         if let Some(Prepared { own_passes, .. }) = &mut prepared {
             (own_passes.method, own_passes.scouting) = (Method::Trail, Scouting::TooWide);
+            // A job that moves to hubs becomes an ordinary pass, which gives rows and no trail.
+            own_passes.hubs = contrail_plans::Hubs::Off;
         }
         Run::start(self, (id, 0), prepared, Admission::Ask).admitted().await
     }
