@@ -26,7 +26,8 @@ The two failed campaigns had [a cause in the product](bugs/0.4.0/kb25-ledger-kee
 - Every part and every cluster's test runs under `scripts/contain`, which adopts orphans and kills them at the end. A pipe that stops the supervisors would have put a mode for tests into the product, and a search by folder would have signalled processes by numbers that may be reused.
 - Each run has its own temporary folder. After 85 minutes every part is stopped, and the reports keep the clusters' logs.
 
-No test was moved out of `make test`, and nothing was shortened. The clusters' lane is the next to shorten: its cores are a quarter idle, while its places are full.
+No test was moved out of `make test`. The clusters' lane had a quarter of its cores idle while its places were full, so its limits are again the 13, 9 and 4 that `644538aa` had lowered, and `scripts/pace-tests` still holds tests back on a busy host.
+The other tests again run one to a core, as in 0.4.0, and the long ones that ended each lane now begin first.
 
 ## Tests that the fixes of 0.5.0 changed
 
